@@ -150,6 +150,7 @@ class InAFolder(Anywhere, ArchiveCase):
         for node in self.cluster.nodes:
             node.start()
         self.cluster.wait_healthy()
+        self.cluster.living().admin("POST", "/v1/archive/begin", {"anew": True})
         self.flush()
         self.cluster.destroy()
         pack = max(self.archive.objects("/packs/"), key=lambda path: path.stat().st_size)
@@ -170,12 +171,16 @@ class InAFolder(Anywhere, ArchiveCase):
         self.deliver(self.users())
         result = self.cluster.command("archive flush")
         self.assertEqual(result.returncode, 1)
-        self.assertIn("known-archive", result.stderr)
+        self.assertIn("archive begin --anew", result.stderr)
         self.assertEqual(self.archive.objects(), [])
         self.cluster.stop()
         for path in known:
             path.unlink()
         self.cluster.start()
+        for command in ("archive flush", "archive begin"):
+            self.assertEqual(self.cluster.command(command).returncode, 1)
+        self.assertEqual(self.archive.objects(), [])
+        self.assertEqual(self.cluster.command("archive begin", "--anew").returncode, 0)
         self.flush()
         self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use candor_admin_api::archive::{BeginArchive, TakenOver};
 use candor_admin_api::status::ClusterStatus;
 use candor_archive::{Bucket, History, UnixMs, Verification};
 use candor_cluster::StorageSecret;
@@ -23,10 +24,20 @@ const EXIT_CODES: &str = "Exit codes:
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Begin the cluster's archive at the configured URL. If that is a folder, mount it first
+    Begin {
+        /// The cluster has had an archive, and that is gone for good or was at another URL
+        #[arg(long)]
+        anew: bool,
+    },
     /// Wait until all that has been saved could be restored from the archive alone
     Flush,
-    /// Go on archiving after the peer_secret has changed. Never run this in a copy of a cluster
+    /// Go on archiving after etcd was restored or wiped, or the peer_secret has changed. Never run
+    /// this in a copy of a cluster
     Claim,
+    /// Go on with an archive that ends too early, or in which a copy of this cluster has written.
+    /// Never run this in a copy of a cluster
+    Resume,
     /// Read the whole archive back, name what is damaged, and replace that from the copies
     #[command(after_help = EXIT_CODES)]
     Verify {
@@ -70,6 +81,20 @@ impl Command {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let mut damaged = 0;
         match self {
+            Self::Begin { anew } => {
+                let (client, only_upgrade) = (target.client()?, false);
+                let body = BeginArchive { anew, only_upgrade };
+                let done: TakenOver = client.run_chore_with(&["archive", "begin"], &body).await?;
+                say(format_args!("the cluster archives to {}", done.url));
+            }
+            Self::Resume => {
+                let done: TakenOver = target.client()?.run_chore(&["archive", "resume"]).await?;
+                say(format_args!(
+                    "archiving to {} goes on. Set aside there, as another cluster's: {}",
+                    done.url,
+                    count(done.objects_set_aside, "object")
+                ));
+            }
             Self::Flush => {
                 let _: serde_json::Value =
                     target.client()?.run_chore(&["archive", "flush"]).await?;

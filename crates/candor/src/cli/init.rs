@@ -173,6 +173,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         ca.key.display(),
         token.display()
     ));
+    if archive.is_some() {
+        say("Nothing is archived until you run:\n    candor archive begin --config FILE");
+    }
     Ok(())
 }
 

@@ -199,6 +199,11 @@ fn tell(database: DatabaseId, restored: &Restored) {
         "database {database}: {size}, as of {}",
         restored.time
     ));
+    if let Some(until) = restored.complete_until {
+        say(format_args!(
+            "  the archive is complete up to {until}, and lacks whatever was saved later"
+        ));
+    }
     (restored.damaged.iter())
         .for_each(|damaged| say(format_args!("  {damaged}, and was not used")));
     if let Some(cause) = &restored.cut_short_by {

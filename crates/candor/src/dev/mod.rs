@@ -1,5 +1,6 @@
 //! `candor dev`: real node processes on one machine, with a coordinator and some users.
 
+mod archive;
 mod identity;
 mod manifest;
 mod nodes;
@@ -126,6 +127,7 @@ pub async fn run_during(
         Some(address) => Some(server::bind(address, "the coordinator").await?),
         None => None,
     };
+    archive::note_new_url(&plan)?;
     plan.write()?;
 
     let mut nodes = Nodes::default();
@@ -171,6 +173,7 @@ async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Res
     let client = manifest.client()?;
     let prepare = async {
         await_health(&client).await;
+        archive::begin(plan, manifest.client()?).await;
         ensure_users(&client, options).await?;
         await_health(&client).await;
         await_level_copies(&client).await;

@@ -1,13 +1,14 @@
-//! How far behind the archive is, flushing it, and verifying it.
+//! How far behind the archive is, taking it over, flushing it, and verifying it.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_archive::{Status, Verification};
+use candor_archive::{ArchiveError, Mismatch, Status, Takeover, Verification};
 use candor_disk::DatabaseId;
-use candor_host::Host;
+use candor_host::{Host, TakeoverError};
 use candor_replica::NodeId;
 use candor_store::Lsn;
 use futures_util::future::join_all;
@@ -19,6 +20,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
+use super::error::parse_body;
 use super::status::Survey;
 use super::{ApiError, Shared};
 
@@ -63,10 +65,75 @@ pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
     Some(ArchiveStatus { url, databases })
 }
 
-pub(super) async fn claim(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
-    let (history, _) = admin.host().archive().ok_or(ApiError::NoArchive)?;
-    history.claim().await?;
-    Ok(Json(serde_json::json!({ "url": history.bucket().url() })))
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BeginArchive {
+    /// The cluster has had an archive, and that is gone for good or was at another URL.
+    pub anew: bool,
+    /// Begin none. Only give a label to one that a release without labels wrote.
+    pub only_upgrade: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TakenOver {
+    pub url: String,
+    /// Those of another cluster with this id, which `resume` has moved to `set-aside/`.
+    pub objects_set_aside: u64,
+}
+
+pub(super) async fn begin(State(admin): Shared, body: Bytes) -> Result<Json<TakenOver>, ApiError> {
+    let takeover = match parse_body(&body)? {
+        BeginArchive {
+            only_upgrade: true, ..
+        } => Takeover::Upgrade,
+        BeginArchive { anew: true, .. } => Takeover::BeginAnew,
+        BeginArchive { .. } => Takeover::Begin,
+    };
+    take_over(admin.host(), takeover).await.map(Json)
+}
+
+pub(super) async fn claim(State(admin): Shared) -> Result<Json<TakenOver>, ApiError> {
+    take_over(admin.host(), Takeover::Claim).await.map(Json)
+}
+
+pub(super) async fn resume(State(admin): Shared) -> Result<Json<TakenOver>, ApiError> {
+    let host = admin.host();
+    let mut done = take_over(host, Takeover::Resume).await?;
+    let clear = async |id| {
+        let applied = saved_through(host, id).await?.position;
+        ask_uploader(host, id, |it| {
+            host.set_foreign_objects_aside(it, id, applied)
+        })
+        .await
+    };
+    let counts = stream::iter(host.layout().database_ids()).map(clear);
+    // One database that is offline must not keep the others from going on.
+    let counts: Vec<_> = counts.buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    done.objects_set_aside = counts.into_iter().sum::<Result<_, _>>()?;
+    Ok(Json(done))
+}
+
+async fn take_over(host: &Host, takeover: Takeover) -> Result<TakenOver, ApiError> {
+    let (history, _) = host.archive().ok_or(ApiError::NoArchive)?;
+    match host.take_over_archive(history, takeover).await {
+        Ok(()) => Ok(TakenOver {
+            url: history.bucket().url(),
+            objects_set_aside: 0,
+        }),
+        Err(TakeoverError::Archive(error)) if !may_pass(&error) => {
+            Err(ApiError::ArchiveRefused(error.to_string()))
+        }
+        Err(error) => Err(ApiError::Archive(error.to_string())),
+    }
+}
+
+/// Whether the same request may succeed a little later.
+fn may_pass(error: &ArchiveError) -> bool {
+    match error {
+        ArchiveError::NotOurs { reason, .. } => *reason == Mismatch::NotShared,
+        ArchiveError::Unavailable { .. } | ArchiveError::Damaged(_) => true,
+        _ => false,
+    }
 }
 
 pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
@@ -82,25 +149,29 @@ pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value
 
 /// Returns how far the archive now reaches.
 pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
+    let asked_at = host.time_for_marks();
+    let through = saved_through(host, database).await?;
+    let flush = |node| host.flush_archive(node, database, through, asked_at);
+    ask_uploader(host, database, flush).await?;
+    Ok(through)
+}
+
+/// All that was saved before the call lies before this.
+async fn saved_through(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
     let deadline = Instant::now() + UPLOADER_TIMEOUT;
-    let through = loop {
+    loop {
         // A call that is answered proves that the active still is one, and has all that was saved.
         if host.accounts(database, None).await.is_ok()
             && let Some((_, leader)) = Survey::of_database(host, database).await.leader(database)
         {
             let (epoch, position) = (leader.epoch, leader.applied);
-            break Lsn { epoch, position };
+            return Ok(Lsn { epoch, position });
         }
         if Instant::now() > deadline {
             return Err(ApiError::Offline(database));
         }
         tokio::time::sleep(POLL).await;
-    };
-    ask_uploader(host, database, |node| {
-        host.flush_archive(node, database, through)
-    })
-    .await?;
-    Ok(through)
+    }
 }
 
 pub(super) async fn verify(

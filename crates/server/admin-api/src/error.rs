@@ -71,6 +71,8 @@ pub enum ApiError {
     NoArchive,
     #[error("{0}")]
     Archive(String),
+    #[error("{0}")]
+    ArchiveRefused(String),
     #[error(transparent)]
     Fault(#[from] FaultError),
 }
@@ -101,7 +103,7 @@ impl IntoResponse for ApiError {
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
-            Self::NoArchive => StatusCode::CONFLICT,
+            Self::NoArchive | Self::ArchiveRefused(_) => StatusCode::CONFLICT,
             Self::Archive(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,

@@ -73,7 +73,9 @@ impl Admin {
         let ensure = put(test_users::ensure).layer(DefaultBodyLimit::max(test_users::MAX_BYTES));
         Router::new()
             .route("/v1/status", get(cluster_status))
+            .route("/v1/archive/begin", post(archive::begin))
             .route("/v1/archive/claim", post(archive::claim))
+            .route("/v1/archive/resume", post(archive::resume))
             .route("/v1/archive/flush", post(archive::flush))
             .route("/v1/databases/{id}/archive/verify", post(archive::verify))
             .route(

@@ -23,8 +23,8 @@ const SOURCES_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(500);
 pub const AWAITS_SOURCES: &str = "the active has yet to hear from every copy, and from the archive \
     if there is one, that they lack the page. A read error does not count, nor an archive that was \
-    emptied or is not mounted: if that is gone for good, delete `known-archive` in each node's data \
-    folder and restart the node. See `candor status` and `candor incidents`, and try again";
+    emptied or is not mounted: if that is gone for good, run `candor archive begin --anew`. \
+    See `candor status` and `candor incidents`, and try again";
 
 /// The lists may be cut short. The counts never are. A database that has no active is left out.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -1,17 +1,18 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Flaw, Result, UnixMs};
@@ -45,11 +46,6 @@ pub struct Bucket {
     folder: Option<Arc<PathBuf>>,
     counters: Arc<Counters>,
 }
-
-/// Its inode and time of birth: a copy has others, and `chown` or a link changes neither. Some file
-/// systems change them at each mount, so a new one is only a reason to look closer.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct FolderId(u64, Option<Duration>);
 
 /// What lies directly under a prefix, by the last part of each name.
 #[derive(Default)]
@@ -110,7 +106,7 @@ impl Bucket {
         self.url.to_string()
     }
 
-    pub(crate) fn is_folder(&self) -> bool {
+    pub fn is_folder(&self) -> bool {
         self.folder.is_some()
     }
 
@@ -162,11 +158,19 @@ impl Bucket {
         Ok(())
     }
 
-    /// Writes it only if there is none of that name. Not every store can, so a failure is no error.
-    pub(crate) async fn offer(&self, name: &str, bytes: Bytes) {
-        let path = Path::from(name);
-        let put = (self.store).put_opts(&path, bytes.into(), PutMode::Create.into());
-        _ = self.request(async { Ok(put.await) }).await;
+    /// [`Self::put`] for an object that changes every few seconds. In a folder it is written in
+    /// place, so that no file comes and goes under a program that copies the folder.
+    pub(crate) async fn overwrite(&self, name: &str, bytes: Bytes) -> Result<()> {
+        if let Some(path) = self.folder.as_ref().map(|folder| folder.join(name)) {
+            let content = bytes.clone();
+            let write = move || write_in_place(&path, &content).unwrap_or(false);
+            let written = async { Ok(tokio::task::spawn_blocking(write).await.is_ok_and(|it| it)) };
+            if self.request(written).await? == Some(true) && self.get(name).await? == bytes {
+                (self.counters.bytes_written).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                return Ok(());
+            }
+        }
+        self.put(name, bytes, |_| false).await
     }
 
     /// Returns once the object has been read back right. Another uploader may have written the same
@@ -239,6 +243,20 @@ impl Bucket {
         })
     }
 
+    /// The full names of all objects under a prefix, however deep.
+    pub(crate) async fn list_all(&self, prefix: &str) -> Result<Vec<String>> {
+        let listing = self.store.list(Some(&prefix.into()));
+        let names = listing.map_ok(|it| it.location.to_string()).try_collect();
+        Ok(self.request(names).await?.unwrap_or_default())
+    }
+
+    pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {
+        let renamed = self
+            .request(self.store.rename(&from.into(), &to.into()))
+            .await;
+        renamed.map(drop)
+    }
+
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
         let deleted = self.request(self.store.delete(&name.into())).await;
         deleted.map(drop)
@@ -252,25 +270,29 @@ impl Bucket {
         }
     }
 
+    /// The same, for the folders in it too.
+    pub(crate) async fn tidy_all(&self, prefix: &str) {
+        for folder in self.list(prefix).await.unwrap_or_default().folders {
+            Box::pin(self.tidy_all(&format!("{prefix}/{folder}"))).await;
+        }
+        self.tidy(prefix).await;
+    }
+
     /// By the archive's own clock.
     pub(crate) async fn written_at(&self, name: &str) -> Result<UnixMs> {
         let found = self.request(self.store.head(&name.into())).await?;
         let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))
     }
+}
 
-    /// `None` if there is no such folder, as in S3.
-    pub(crate) async fn folder_id(&self, name: &str) -> Result<Option<FolderId>> {
-        let Some(path) = self.folder.as_ref().map(|it| it.join(name)) else {
-            return Ok(None);
-        };
-        let look = move || {
-            let folder = path.metadata().ok()?;
-            let made = folder.created().ok();
-            let made = made.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-            Some(FolderId(folder.ino(), made))
-        };
-        let found = self.request(async { Ok(tokio::task::spawn_blocking(look).await.ok()) });
-        Ok(found.await?.flatten().flatten())
+/// False if the file has another name too, as in a backup by hard links.
+fn write_in_place(path: &std::path::Path, content: &[u8]) -> std::io::Result<bool> {
+    let file = std::fs::OpenOptions::new().write(true).open(path)?;
+    if file.metadata()?.nlink() != 1 {
+        return Ok(false);
     }
+    file.write_all_at(content, 0)?;
+    file.set_len(content.len() as u64)?;
+    file.sync_data().map(|()| true)
 }

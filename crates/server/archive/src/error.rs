@@ -43,6 +43,57 @@ pub enum Obstacle {
         "the database was forced on, and the archive has neither a page set from then nor all the log"
     )]
     Forced,
+    #[error("the archive is known to be complete only up to {0}: uploads had stopped by then")]
+    Incomplete(UnixMs),
+}
+
+/// Why what lies at the URL is not this cluster's to write to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    #[error("the coordinator has not yet told this node which archive is the cluster's")]
+    OwnerUnknown,
+    #[error(
+        "no archive has been begun there. If it is a folder, check that it is mounted. Then run \
+         `candor archive begin`"
+    )]
+    NotBegun,
+    #[error(
+        "an earlier release wrote what is there, and no node's `known-archive` vouches for it. If \
+         it is this cluster's archive, and this is no copy of the cluster, run `candor archive claim`"
+    )]
+    Unlabelled,
+    #[error(
+        "the cluster's archive is not there. Is the folder mounted? If that archive is gone for \
+         good, run `candor archive begin --anew`"
+    )]
+    Missing,
+    #[error(
+        "another archive is there than the one that the cluster had. Is the folder mounted? To go \
+         on with what is there, run `candor archive resume`"
+    )]
+    OtherArchive,
+    #[error(
+        "what is there lacks the last uploads, so it is an older copy of the archive. Is the \
+         folder mounted? To go on with it, run `candor archive resume`"
+    )]
+    OlderCopy,
+    #[error(
+        "the archive was claimed under another coordinator, or before this one was restored. If \
+         this is a copy of a cluster, give it another archive or none. Otherwise run \
+         `candor archive claim`"
+    )]
+    OtherOwner,
+    #[error(
+        "the archive is that of a cluster with this id and another peer_secret. If this is a copy \
+         of that cluster, give it another archive or none. If the secret has been changed, run \
+         `candor archive claim`"
+    )]
+    OtherSecret,
+    #[error(
+        "most other nodes that are up do not find there what this one writes. Is the folder \
+         mounted, and the same on every node?"
+    )]
+    NotShared,
 }
 
 impl Flaw {
@@ -71,24 +122,8 @@ pub enum ArchiveError {
          Give each cluster a folder or prefix of its own"
     )]
     OtherCluster { url: String, cluster: String },
-    #[error(
-        "the archive at {0} is that of a cluster with this id and another peer_secret, so it is \
-         not used. If this is a copy of that cluster, give it another archive or none. If the \
-         secret has been changed, run `candor archive claim`"
-    )]
-    OtherOwner(String),
-    #[error(
-        "this node does not find the same archive at {0} as the others, so it writes nothing there. \
-         Is the folder mounted, and the same on every node? If that archive is gone for good, delete \
-         `known-archive` in each node's data folder and restart the node"
-    )]
-    NotShared(String),
-    #[error(
-        "the archive that this node had is not at {0}, or only an older copy of it, so it writes \
-         nothing there. Is the folder mounted? To go on with what is there, or to begin anew if it is \
-         empty, stop each node in turn, delete `known-archive` in its data folder, and start it"
-    )]
-    NotAsKnown(String),
+    #[error("nothing is archived to {url}, since {reason}")]
+    NotOurs { url: String, reason: Mismatch },
     #[error("there is no archive at {0}")]
     Empty(String),
     #[error("{problem}. Choose one with --history: {}", histories.join(", "))]
@@ -98,8 +133,8 @@ pub enum ArchiveError {
     },
     #[error(
         "the archive holds log of database {0} that the database does not have, so nothing is \
-         added to it. Does a clone of this cluster write there too? Keep that archive, and give \
-         this cluster another"
+         added to it. Does a clone of this cluster write there too? Stop that, and run \
+         `candor archive resume`"
     )]
     Diverged(DatabaseId),
     #[error("the archive has nothing of database {database} from that time{}", since(*.earliest))]

@@ -13,9 +13,11 @@ use tokio::sync::{Semaphore, watch};
 use crate::error::damage;
 use crate::format::Refusal;
 use crate::read::{Caches, Served, When};
-use crate::{ArchiveError, Beginning, Bucket, Damaged, Description, Flaw, Key, Result, UnixMs};
+use crate::{
+    ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
+};
 
-pub(crate) const HISTORIES: &str = "histories";
+const HISTORIES: &str = "histories";
 /// Each reads a whole database at worst, so a node does few at a time.
 const MAX_PAGE_SETS: usize = 2;
 const MAX_SCRUBS: usize = 1;
@@ -34,9 +36,11 @@ pub(crate) struct Shared {
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
-    pub beginning: watch::Sender<Option<Beginning>>,
-    /// This node's rank among the cluster's nodes, and their number.
-    pub rank: OnceLock<(u64, u64)>,
+    pub ownership: watch::Sender<Ownership>,
+    /// Whose marks this process saves, and its last write of them.
+    pub node: OnceLock<u32>,
+    pub saved: watch::Sender<Option<Saved>>,
+    pub saving_marks: tokio::sync::Mutex<()>,
 }
 
 /// What the `histories` folder holds.
@@ -59,8 +63,10 @@ impl History {
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
-            beginning: watch::Sender::default(),
-            rank: OnceLock::new(),
+            ownership: watch::Sender::default(),
+            node: OnceLock::new(),
+            saved: watch::Sender::default(),
+            saving_marks: Default::default(),
         }))
     }
 
@@ -114,58 +120,21 @@ impl History {
         &self.0.bucket
     }
 
-    /// Makes sure that the archive is this cluster's to write to, and that it describes the
-    /// cluster. Returns the descriptions that had to be written again.
-    pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
-        let rewritten = self.describe(false).await?;
-        if self.0.beginning.borrow().is_none() || self.bucket().is_folder() {
-            self.began().await?;
-        }
-        Ok(rewritten)
-    }
-
-    /// Makes this cluster the history's owner, whichever `peer_secret` it was written under.
-    pub async fn claim(&self) -> Result<()> {
-        self.describe(true).await.map(drop)
-    }
-
-    /// When the history began, if the archive has a sound description of it. Fails if a copy of
-    /// this cluster owns it, or its original: their pages have our versions, and other contents.
-    pub async fn began(&self) -> Result<Option<UnixMs>> {
-        let was_known = self.0.beginning.borrow().is_some();
-        let folder = self.bucket().folder_id(HISTORIES).await?;
-        match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
-            Ok((described, began)) => {
-                self.check_owner(&described)?;
-                if self.is_superseded(folder).await? {
-                    return Ok(None);
-                }
-                if self.note_beginning(began) {
-                    self.note_visit(folder).await?;
-                }
-                Ok(Some(began))
-            }
-            Err(ArchiveError::Damaged(_)) => {
-                self.note_vanishing(was_known);
-                Ok(None)
-            }
-            Err(error) => Err(error),
-        }
+    /// The archive's description of this history and when it began, if it has a sound one.
+    pub(crate) async fn described(&self) -> Result<Option<(Description, UnixMs)>> {
+        let name = self.description().name();
+        Ok(damage(Catalogue::one(self.bucket(), &self.0.key, &name).await)?.ok())
     }
 
     /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves
     /// no other sign that it was alive, and so that the other may be a rehearsal.
     pub async fn note_new_histories(&self) -> Result<()> {
-        // A node that never uploads must get to know the archive too, and see it move.
-        if self.0.beginning.borrow().is_none() || self.bucket().is_folder() {
-            _ = self.began().await;
-        }
         let listed = self.bucket().list(HISTORIES).await?.objects.into_iter();
         let names = listed.map(|(name, _)| name).filter(|it| is_id(it));
         let names = BTreeSet::from_iter(names.filter(|it| *it != self.description().name()));
         let seen = (self.0.seen.lock().get_or_insert_with(|| names.clone())).clone();
         for name in names.difference(&seen) {
-            if self.began().await?.is_some() {
+            if self.check_label().await.is_ok() {
                 (self.bucket().write(&self.sighting(name), "\n".into())).await?;
                 (self.0.seen.lock().get_or_insert_default()).insert(name.clone());
             }
@@ -182,20 +151,14 @@ impl History {
         format!("{}/saw/{other}", self.description().name())
     }
 
-    fn check_owner(&self, described: &Description) -> Result<()> {
-        match described.owner.is_none() || described.owner == self.description().owner {
-            true => Ok(()),
-            false => Err(ArchiveError::OtherOwner(self.bucket().url())),
-        }
+    pub(crate) fn is_of_another_secret(&self, described: &Description) -> bool {
+        described.owner.is_some() && described.owner != self.description().owner
     }
 
-    async fn describe(&self, claims: bool) -> Result<Vec<Damaged>> {
+    /// Writes each description that differs from the cluster's. Returns those that were damaged.
+    pub(crate) async fn describe(&self) -> Result<Vec<Damaged>> {
         let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
-        if (self.is_superseded(bucket.folder_id(HISTORIES).await?)).await? {
-            return Err(ArchiveError::NotAsKnown(bucket.url()));
-        }
         let (name, mut found) = (ours.name(), Vec::new());
-        let was_known = self.0.beginning.borrow().is_some();
         for object in description_objects(&name) {
             let read = Catalogue::copy(bucket, key, &name, &object).await;
             if let Err(error @ ArchiveError::Unavailable { .. }) = read {
@@ -204,21 +167,14 @@ impl History {
             found.push((object, read));
         }
         let began = match found.iter().find_map(|(_, read)| read.as_ref().ok()) {
-            Some((described, began)) => {
-                if !claims {
-                    self.check_owner(described)?;
-                }
-                self.refuse_impostor(*began).map(|()| *began)?
-            }
+            Some((_, began)) => *began,
             None => {
                 for (_, read) in &found {
                     _ = damage(read.clone())?;
                 }
-                self.note_vanishing(was_known);
                 self.refuse_if_foreign().await?;
                 // It may be a replacement, and the history must keep its place among the others.
-                let oldest = self.first_write().await?.unwrap_or_else(UnixMs::now);
-                self.agree_on(self.begin_anew(oldest).await?).await?
+                self.first_write().await?.unwrap_or_else(UnixMs::now)
             }
         };
         let mut damaged = Vec::new();
@@ -236,21 +192,7 @@ impl History {
         Ok(damaged)
     }
 
-    /// Of nodes that begin in a folder at once, the first sets the time for all.
-    pub(crate) async fn agree_on(&self, began: UnixMs) -> Result<UnixMs> {
-        let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
-        if !bucket.is_folder() {
-            return Ok(began);
-        }
-        let [first, _] = description_objects(&ours.name());
-        (bucket.offer(&first, ours.encode(began, key).into())).await;
-        match damage(Catalogue::copy(bucket, key, &ours.name(), &first).await)? {
-            Ok((described, agreed)) => self.check_owner(&described).map(|()| agreed),
-            Err(_) => Ok(began),
-        }
-    }
-
-    async fn refuse_if_foreign(&self) -> Result<()> {
+    pub(crate) async fn refuse_if_foreign(&self) -> Result<()> {
         let Catalogue { open, refused } = Catalogue::read(self.bucket(), &self.0.key).await?;
         let foreign = (open.iter().map(|(_, it)| it))
             .filter(|it| it.storage_secret != self.description().storage_secret)
@@ -264,9 +206,9 @@ impl History {
         })
     }
 
-    /// The descriptions that cannot be used.
+    /// The descriptions and labels that cannot be used.
     pub(crate) async fn audit_descriptions(&self) -> Result<Vec<Damaged>> {
-        let (name, mut damaged) = (self.description().name(), Vec::new());
+        let (name, mut damaged) = (self.description().name(), self.damaged_labels().await?);
         for object in description_objects(&name) {
             match Catalogue::copy(self.bucket(), &self.0.key, &name, &object).await {
                 Ok(_) => {}

@@ -4,31 +4,36 @@
 //! | folder | concern |
 //! |---|---|
 //! | `format` | What the objects are called, and what they hold |
+//! | `label`, `completeness` | Which archive it is, whose, and how far it is complete |
 //! | `rules` | What is due, what can be restored, and what may go: pure functions |
 //! | `upload` | Keeps the archive up with a running copy, prunes it and scrubs it |
 //! | `read` | Finds one page, or makes a whole copy |
 
-mod beginning;
 mod bucket;
+mod completeness;
 mod error;
 mod format;
 mod history;
+mod label;
 mod read;
 mod rules;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod unlabelled;
 mod upload;
 
-pub use beginning::Beginning;
 pub use bucket::{Bucket, Traffic};
-pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
+pub use completeness::{CompletenessMark, Saved};
+pub use error::{ArchiveError, Damaged, Flaw, Mismatch, Obstacle};
 #[cfg(feature = "fuzzing")]
 pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
 pub use history::History;
+pub use label::{Label, Ownership, Takeover};
 pub use read::{Audit, OwnLog, Restored, Snapshot};
 pub use rules::{Timings, uploader};
+pub use unlabelled::Beginning;
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
 
 type Result<T> = std::result::Result<T, ArchiveError>;

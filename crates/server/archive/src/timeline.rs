@@ -45,7 +45,7 @@ impl Timeline {
     }
 
     pub fn seal(&self, object: &str) -> Seal {
-        Seal::new(&self.history.description().storage_secret, object)
+        self.history.seal(object)
     }
 
     pub fn shard_prefix(&self, shard: u64) -> String {

@@ -10,6 +10,7 @@ mod membership;
 mod storage_secret;
 
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
+pub use coordinator::{ArchiveRecord, ArchivedEnd};
 pub use coordinator::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, Orders, PlannerLease,
 };

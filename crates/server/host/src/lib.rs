@@ -29,6 +29,7 @@ mod stepping_down;
 mod wire;
 
 pub use admission::{LoadReport, Pass};
+pub use archive::TakeoverError;
 pub use candor_router::Cause;
 pub use health::Suspect;
 pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};

@@ -1,47 +1,55 @@
-//! Which archive the node had. After a restart, nothing else tells it from a bare mount point.
+//! A recent write of this node's to the archive. After a restart, it tells an older copy of the
+//! archive, such as the files that a move has left under a mount point.
 
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use candor_archive::{Beginning, History};
+use candor_archive::{Beginning, History, Saved};
 use candor_config::data_folder::{read_checked, write_checked};
+use candor_replica::NodeId;
 use tokio::task::spawn_blocking;
 
 const FILE: &str = "known-archive";
 const NEXT_FILE: &str = "known-archive.new";
-const RETRY_AFTER: Duration = Duration::from_secs(30);
+const WRITE_EVERY: Duration = Duration::from_secs(60);
 
-/// Reads the data folder's file, and keeps it up to date. One for another URL does not count. If it
-/// is lost, the other copies still know.
-pub async fn keep(history: &History, folder: PathBuf) -> anyhow::Result<()> {
+/// Reads the data folder's file, and keeps it up to date. If it is lost, the coordinator still knows
+/// how far the log had got. Returns what a release without labels left there, if for this URL.
+pub async fn keep(
+    history: &History,
+    node: NodeId,
+    folder: PathBuf,
+) -> anyhow::Result<Option<Beginning>> {
+    let path = folder.join(FILE);
+    let text = spawn_blocking(move || read_checked(&path)).await?;
+    let text = text.ok().flatten().unwrap_or_default();
+    let kept: Option<Saved> = serde_json::from_str(&text).ok();
+    let mut saved = history.recall(node.0, kept);
+    tokio::spawn(async move {
+        while saved.changed().await.is_ok() {
+            let Some(saved) = *saved.borrow_and_update() else {
+                continue;
+            };
+            let folder = folder.clone();
+            let save = move || replace(&folder, &serde_json::to_string(&saved)?);
+            if let Ok(Err(error)) = spawn_blocking(save).await {
+                tracing::warn!(%error, "cannot write {FILE} in the data folder");
+            }
+            tokio::time::sleep(WRITE_EVERY).await;
+        }
+    });
     let place = format!(
         "{} {}",
         history.bucket().url(),
         history.description().name()
     );
-    let path = folder.join(FILE);
-    let text = spawn_blocking(move || read_checked(&path)).await?;
-    let kept: Option<(String, Beginning)> =
-        (text.ok().flatten()).and_then(|it| serde_json::from_str(&it).ok());
-    let mut known = history.recall(kept.filter(|it| it.0 == place).map(|it| it.1));
-    tokio::spawn(async move {
-        while known.changed().await.is_ok() {
-            let kept = (place.clone(), *known.borrow_and_update());
-            let folder = folder.clone();
-            let save = move || replace(&folder, &serde_json::to_string(&kept)?);
-            if let Ok(Err(error)) = spawn_blocking(save).await {
-                tracing::warn!(%error, "cannot write {FILE} in the data folder");
-                tokio::time::sleep(RETRY_AFTER).await;
-                known.mark_changed();
-            }
-        }
-    });
-    Ok(())
+    let unlabelled: Option<(String, Beginning)> = serde_json::from_str(&text).ok();
+    Ok(unlabelled.filter(|it| it.0 == place).map(|it| it.1))
 }
 
-/// Never in place: all nodes write at the moment when the archive goes, and may lose power then.
+/// Never in place: the power may go.
 fn replace(folder: &Path, body: &str) -> io::Result<()> {
     write_checked(folder, NEXT_FILE, body)?;
     std::fs::rename(folder.join(NEXT_FILE), folder.join(FILE))?;

@@ -90,11 +90,10 @@ async fn serve(
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
-    if let Some((history, _)) = &archive {
-        let members = &config.cluster.members;
-        history.set_rank(members.range(..node).count(), members.len());
-        known_archive::keep(history, folder.path.clone()).await?;
-    }
+    let unlabelled = match &archive {
+        Some((history, _)) => known_archive::keep(history, node, folder.path.clone()).await?,
+        None => None,
+    };
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
     tokio::spawn(mounts.clone().keep_scrubbing_owner());
     let settings = config.clone();
@@ -158,7 +157,7 @@ async fn serve(
     tokio::spawn(files.clone().keep_looking(host.clone()));
     memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
     if let Some((history, settings)) = archive {
-        host.start_archiving(history, settings)?;
+        host.start_archiving(history, settings, unlabelled)?;
     }
     let overseer = doors.open(
         &config,

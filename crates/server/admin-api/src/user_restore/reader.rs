@@ -12,6 +12,8 @@ use candor_mail::{Uid, UidSet, Unanswered};
 use crate::ApiError;
 
 const MAX_LISTING_ROUNDS: usize = 64;
+const UNFINISHED: &str = "at that time the account was in the middle of a long change, such as a large \
+    EXPUNGE. Nothing was changed. Give a time before that began";
 
 pub(super) enum Reader<'a> {
     Now(&'a Host, &'a Address),
@@ -61,6 +63,9 @@ impl Reader<'_> {
                 Ok(reply) => return Ok(reply.answer),
                 Err(Unanswered::Needs(wanted)) => pages.load(snapshot.read(&wanted).await?),
                 Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
+                Err(Unanswered::Unfinished) => {
+                    return Err(ApiError::ArchiveRefused(UNFINISHED.into()));
+                }
                 Err(Unanswered::Broken(problem)) => return Err(ApiError::Archive(problem)),
             }
         }

@@ -45,8 +45,7 @@ pub struct Description {
     pub nodes: u32,
     pub databases: u32,
     pub log_bytes: u64,
-    /// Follows from the `peer_secret`, which is all that tells a cluster from a copy of it. Early
-    /// descriptions end without one.
+    /// Follows from the `peer_secret`. Early descriptions end without one.
     #[serde(skip)]
     pub owner: Option<[u8; 16]>,
 }

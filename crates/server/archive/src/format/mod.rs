@@ -3,7 +3,9 @@
 //! ```text
 //! histories/<cluster>                          the layout, and the storage secret under the key
 //! <cluster>/description                        the same again
-//! <cluster>/visits/<random>                    empty: a node has seen this copy of the folder
+//! <cluster>/label-1, label-2                   the archive's id, and its owner's claim
+//! <cluster>/marks/<node>                       how far that node's uploads are complete
+//! <cluster>/set-aside/<id>/..                  what `candor archive resume` found to be another cluster's
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index
@@ -15,6 +17,7 @@ mod description;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod names;
+pub(crate) mod note;
 mod page_set;
 mod seal;
 mod segment;

@@ -31,7 +31,7 @@ type Listings<K, T> = Cache<(K, u64), Arc<Vec<T>>>;
 pub(crate) struct Caches {
     started: Instant,
     periods_skipped: AtomicU64,
-    /// The periods in which the history was found to be ours, with [`History::is_as_first_found`].
+    /// The periods in which the history was found to be ours, with [`History::is_whole_and_ours`].
     owned: Cache<u64, bool>,
     timelines: Listings<DatabaseId, Epoch>,
     sets: Listings<String, SetName>,
@@ -76,7 +76,7 @@ impl Caches {
 
 impl History {
     pub(super) async fn check_recent_owner(&self) -> Result<bool> {
-        let (caches, check) = (&self.0.caches, self.is_as_first_found());
+        let (caches, check) = (&self.0.caches, self.is_whole_and_ours());
         caches
             .owned
             .get_or_insert_async(&caches.period(), check)

@@ -3,6 +3,8 @@
 //! After a forcing, a new timeline has log long before it has a page set. Until then, the set and
 //! the first part of the log come from those before. The hash chain proves each joint.
 
+use std::time::Duration;
+
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Identity, LogPoint, Position, Record};
 use futures_util::{StreamExt, stream};
@@ -11,9 +13,11 @@ use crate::error::damage;
 use crate::format::{Manifest, SegmentName, SetKind, SetName};
 use crate::rules::{Chain, doubt_about, is_clearly_after};
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Damaged, Flaw, History, Obstacle, Result, UnixMs};
+use crate::{ArchiveError, CompletenessMark, Damaged, Flaw, History, Obstacle, Result, UnixMs};
 
 const SEGMENTS_IN_FLIGHT: usize = 8;
+/// A working archive is behind by less than this, so a time that is no further beyond it is restored.
+const USUAL_LAG: Duration = Duration::from_secs(10);
 const ENDLESS: Position = Position(u64::MAX);
 
 pub(super) struct Point {
@@ -29,6 +33,8 @@ pub(super) struct Point {
     doubt: Option<Obstacle>,
     /// The segments of [`Timeline::sequel`], and of each sequel of that.
     sequels: Vec<Vec<SegmentName>>,
+    /// Of all timelines. `None` if the archive is from before there were any.
+    marks: Option<Vec<CompletenessMark>>,
 }
 
 /// How far a replay got.
@@ -39,6 +45,8 @@ pub(super) struct Reached {
     pub obstacle: Option<Obstacle>,
     /// The archive goes on beyond that time.
     pub has_later_changes: bool,
+    /// If not, it has all that was saved before this time, as far as the archive tells.
+    pub complete_until: Option<UnixMs>,
 }
 
 /// Records that were logged by the time that was asked for, behind a commit that stalled beyond it.
@@ -80,6 +88,8 @@ impl History {
         let (mut earliest, mut first_damage, mut succeeded_at) = (None, None, Position(0));
         // A timeline that had begun by then and yet has no set of that time, and its `succeeded_at`.
         let (mut begun, mut after_sequel) = (None::<Timeline>, Position(0));
+        // Before any listing, which then has all that they vouch for.
+        let marks = self.marks(database).await?;
         let epochs = self.timelines(database).await?.into_iter();
         let timelines =
             Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
@@ -152,6 +162,7 @@ impl History {
                     },
                     sequels: sequels.clone(),
                     doubt: doubt.clone(),
+                    marks: marks.clone(),
                 };
                 match damage(attempt(point).await)? {
                     Ok(value) => return Ok(value),
@@ -167,7 +178,10 @@ impl History {
                 let passing = timeline.passing_over(timelines[number + 1].epoch).await?;
                 let start = match passing {
                     // Until it was opened, the mail was that of the timeline that it passes over.
-                    Some((opening, time)) => (time > at || opening == ENDLESS).then_some(opening),
+                    Some((ENDLESS, _)) => Some(ENDLESS),
+                    // The two logs have parted, so only the marks can tell if that one is whole.
+                    Some((_, time)) if marks.is_some() => (time > at).then_some(Position(0)),
+                    Some((opening, time)) => (time > at).then_some(opening),
                     None => timeline.start_if_after(at).await?,
                 };
                 succeeded_at = start.unwrap_or(ENDLESS);
@@ -257,6 +271,7 @@ impl Point {
             point: manifest.from,
             time: self.set.time,
             obstacle: None,
+            complete_until: None,
             has_later_changes: (self.segments.iter().chain(self.sequels.iter().flatten()))
                 .any(|it| it.time > self.at),
         };
@@ -281,9 +296,9 @@ impl Point {
                 }
                 Stop::AtEnd => {
                     let needed = unreadable.into_iter().find(|(it, _)| it.end > chain.end);
-                    break needed
-                        .map(|(_, it)| it.into())
-                        .or_else(|| self.gap(log, &chain));
+                    let obstacle = needed.map(|(_, it)| it.into());
+                    let obstacle = obstacle.or_else(|| self.gap(log, &chain));
+                    break obstacle.or_else(|| self.shortfall(log, &mut reached));
                 }
             }
         };
@@ -299,12 +314,25 @@ impl Point {
         Ok(reached)
     }
 
+    fn mark(&self, log: &Timeline) -> Option<&CompletenessMark> {
+        (self.marks.iter().flatten()).find(|it| it.timeline == log.epoch)
+    }
+
+    /// The log has ended before the time that was asked for. Was nothing saved, or nothing uploaded?
+    fn shortfall(&self, log: &Timeline, reached: &mut Reached) -> Option<Obstacle> {
+        self.marks.as_ref()?;
+        let until = self
+            .mark(log)
+            .map_or(reached.time, |it| it.until.max(reached.time));
+        reached.complete_until = Some(until);
+        (self.at != UnixMs::LATEST && self.at.since(until) > USUAL_LAG)
+            .then_some(Obstacle::Incomplete(until))
+    }
+
     /// What is known to be missing after the chain.
     fn gap(&self, log: &Timeline, chain: &Chain) -> Option<Obstacle> {
-        let end = log
-            .sequel
-            .as_ref()
-            .map_or(self.uploaded, |(start, _)| *start);
+        let marked = self.mark(log).map_or(Position(0), |it| it.end.position);
+        let end = (log.sequel.as_ref()).map_or(self.uploaded.max(marked), |(start, _)| *start);
         let unlisted = (end > chain.end).then_some(end);
         match chain.resumes_at.or(unlisted) {
             Some(to) => Some(log.missing_log(chain.end, to).into()),
@@ -352,7 +380,12 @@ impl Point {
                 if record.end().position > joint {
                     return Ok(Stop::Blocked(Obstacle::Forced));
                 }
-                if !record.follows(&reached.point) {
+                let misses = |it: &CompletenessMark| {
+                    let holds = record.position() < it.end.position
+                        && it.end.position <= record.end().position;
+                    holds && it.end != record.end()
+                };
+                if !record.follows(&reached.point) || self.mark(log).is_some_and(misses) {
                     let object = log.segment_object(name);
                     return Ok(Stop::Blocked(Flaw::Inconsistent.of(&object).into()));
                 }
@@ -385,7 +418,7 @@ impl Reached {
         self.obstacle.clone().map_or(Ok(()), |cause| {
             Err(ArchiveError::LogEnds {
                 database,
-                whole_until: self.time,
+                whole_until: self.complete_until.unwrap_or(self.time),
                 cause,
             })
         })

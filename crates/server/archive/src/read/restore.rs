@@ -30,6 +30,8 @@ const MAX_NAMED_OBJECTS: usize = 16;
 pub struct Restored {
     /// Of the last change that it holds, or of its page set.
     pub time: UnixMs,
+    /// If the archive ends before the time that was asked for, and tells how far it is complete.
+    pub complete_until: Option<UnixMs>,
     pub pages: u64,
     /// The mailboxes that need these will be quarantined.
     pub lost_pages: Vec<PageId>,
@@ -149,6 +151,7 @@ impl Copies<'_> {
         }
         Ok(Restored {
             time: reached.time,
+            complete_until: reached.complete_until,
             pages,
             lost_pages,
             cut_short_by: reached.obstacle,

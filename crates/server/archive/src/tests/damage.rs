@@ -11,7 +11,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::rig::*;
-use crate::{ArchiveError, Archiver, Bucket, History, Settings, UnixMs};
+use crate::{ArchiveError, Archiver, Bucket, History, Settings, Takeover, UnixMs};
 
 async fn archived() -> Rig {
     let rig = Rig::new();
@@ -124,11 +124,14 @@ async fn a_flush_notices_an_archive_that_has_been_emptied() {
     for name in rig.all_objects().await.keys() {
         rig.replace(name, None).await;
     }
+    assert!(rig.try_flush().await.is_err());
+    assert!(rig.all_objects().await.is_empty());
+    take_over(&rig.history, Takeover::BeginAnew).await.unwrap();
     rig.flush().await;
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
 }
 
-/// As when a share is unmounted, and the uploader then begins anew in the bare mount point.
+/// As when a share is unmounted.
 #[tokio::test(start_paused = true)]
 async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
     let mut rig = archived().await;
@@ -145,7 +148,7 @@ async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
     }
     assert!(!is_conclusive(&rig).await);
     moment().await;
-    rig.history.join().await.unwrap();
+    assert!(rig.history.join().await.is_err());
     assert!(!is_conclusive(&rig).await);
     for (name, object) in objects {
         rig.replace(&name, Some(object)).await;
@@ -157,18 +160,13 @@ async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
 async fn an_emptied_archive_proves_nothing_after_a_restart_either() {
     let mut rig = archived().await;
     rig.stop();
-    let mut restarted = rig.reader();
-    let mut kept = restarted.recall(None);
-    restarted.join().await.unwrap();
     for name in rig.all_objects().await.keys() {
         rig.replace(name, None).await;
     }
     moment().await;
     for _ in 0..2 {
-        restarted = rig.reader();
-        let last = *kept.borrow();
-        kept = restarted.recall(last);
-        restarted.join().await.unwrap();
+        let restarted = rig.reader();
+        assert!(restarted.join().await.is_err());
         let search = restarted.find_own_pages(DATABASE, IDENTITY, &[], None);
         assert!(!search.await.unwrap().1);
     }
@@ -234,15 +232,6 @@ async fn a_restore_goes_round_a_damaged_segment_that_was_uploaded_again() {
     rig.start();
     rig.flush().await;
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_archive_is_begun_where_other_nodes_see_one() {
-    let rig = Rig::new();
-    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
-    let refusal = rig.try_flush().await.unwrap_err().to_string();
-    assert!(refusal.contains("mounted"), "{refusal}");
-    assert!(rig.all_objects().await.is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -340,7 +329,9 @@ async fn an_outage_that_a_page_set_has_made_up_for_is_no_problem_any_more() {
         ThrottleConfig::default(),
     ));
     let bucket = Bucket::new("memory", objects.clone(), None);
-    let archiver = Rig::archiver(&History::new(bucket, KEY, description(1, 1)), &rig.copy);
+    let history = owner(bucket, description(1, 1));
+    history.write_label(LABEL).await.unwrap();
+    let archiver = Rig::archiver(&history, &rig.copy);
     let outage = async {
         for (hang_seconds, pages, has_problem) in [(0, 1, false), (3600, 1, true), (0, 1200, false)]
         {
@@ -363,9 +354,12 @@ async fn an_uploader_that_hangs_says_so_within_the_ten_seconds_of_a_restore_poin
         wait_put_per_call: Duration::from_secs(3600),
         ..ThrottleConfig::default()
     };
-    let rig = archived().await;
-    let objects = Arc::new(ThrottledStore::new(InMemory::new(), hanging));
-    let history = History::new(Bucket::new("memory", objects, None), KEY, description(1, 1));
+    let mut rig = archived().await;
+    rig.stop();
+    rig.copy.edit(0..8, 1);
+    let objects = rig.objects.clone() as Arc<dyn object_store::ObjectStore>;
+    let objects = Arc::new(ThrottledStore::new(objects, hanging));
+    let history = owner(Bucket::new("memory", objects, None), description(1, 1));
     let archiver = Rig::archiver(&history, &rig.copy);
     let spare = Duration::from_secs(10) - Settings::default().log_every;
     tokio::select! {
@@ -391,7 +385,7 @@ async fn hang_beside_a_slow_archive(from_the_start: bool) {
         let objects = rig.objects.clone() as Arc<dyn object_store::ObjectStore>;
         let objects = Arc::new(ThrottledStore::new(objects, config));
         let bucket = Bucket::new("memory", objects.clone(), None);
-        let history = History::new(bucket, KEY, description(1, 1));
+        let history = owner(bucket, description(1, 1));
         (objects, Rig::archiver(&history, &rig.copy))
     };
     let second = Duration::from_secs(1);
@@ -432,7 +426,8 @@ async fn a_partner_that_sees_another_archive_uploads_nothing_for_a_stuck_uploade
     rig.stop();
     rig.copy.edit(0..8, 1);
     let before = rig.all_objects().await;
-    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
+    let other = crate::Label { id: 1, ..LABEL };
+    rig.history.set_ownership(crate::Ownership::Owner(other));
     let partner = Rig::archiver(&rig.history, &rig.copy);
     assert!(partner.relieve(timeline, from).await.is_err());
     assert!(rig.all_objects().await == before);

@@ -106,9 +106,7 @@ async fn a_page_is_found_whose_last_change_only_the_copys_own_log_has() {
     assert!(is_found(&rig, Some(&read)).await);
 }
 
-// Known issue, expected to fail: a restore compares positions in two logs that have parted.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is refused, with 30 changes left out")]
 async fn a_time_between_two_forcings_is_restored_though_the_second_kept_a_longer_log() {
     for left_out in [1, 30] {
         let mut first = Rig::new();

@@ -1,19 +1,18 @@
 mod damage;
 mod doubt;
+mod ends;
 mod histories;
 mod joints;
+mod labels;
 mod limits;
-mod mounts;
 mod rig;
 mod rules;
 mod times;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_store::{Epoch, PAGE_BYTES, PageId};
-use object_store::memory::InMemory;
 
 use crate::format::SetKind;
 use crate::{ArchiveError, Archiver, Bucket, History, Key, Settings, UnixMs};
@@ -259,7 +258,13 @@ async fn other_keys_clusters_and_clones_are_refused() {
         Err(ArchiveError::NeedsKey(_))
     ));
 
-    let before = rig.all_objects().await;
+    let log = async || {
+        let mut objects = rig.all_objects().await;
+        // Each rig writes the same label again.
+        objects.retain(|name, _| !name.contains("/label-"));
+        objects
+    };
+    let before = log().await;
     for (description, words) in [
         (description(2, 2), "another cluster"),
         (description(1, 1), "clone"),
@@ -270,61 +275,7 @@ async fn other_keys_clusters_and_clones_are_refused() {
         let refusal = other.try_flush().await.unwrap_err().to_string();
         assert!(refusal.contains(words), "{refusal}");
     }
-    assert!(rig.all_objects().await == before);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_copy_of_the_cluster_uses_the_archive_only_once_it_has_claimed_it() {
-    let mut rig = Rig::new();
-    rig.copy.fill(0..16);
-    rig.flush().await;
-    let (original, before) = (rig.history.clone(), rig.all_objects().await);
-    let mut description = description(1, 1);
-    description.owner = Some([2; 16]);
-    rig.history = History::new(original.bucket().clone(), KEY, description);
-    rig.start();
-    rig.copy.edit(0..8, 1);
-    let refusal = rig.try_flush().await.unwrap_err().to_string();
-    assert!(refusal.contains("another peer_secret"), "{refusal}");
-    assert!(rig.all_objects().await == before);
-    let wanted = rig.copy.versions();
-    let found = rig
-        .history
-        .find_own_pages(DATABASE, IDENTITY, &wanted, None)
-        .await;
-    assert!(matches!(found, Err(ArchiveError::OtherOwner(_))));
-
-    rig.history.claim().await.unwrap();
-    rig.flush().await;
-    assert!(original.join().await.is_err());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_history_without_an_owner_is_read_and_taken_over() {
-    let mut description = description(1, 1);
-    description.owner = None;
-    let mut early = Rig::beside(Default::default(), description);
-    early.flush().await;
-    early.stop();
-    let rig = Rig::beside(early.objects.clone(), rig::description(1, 1));
-    rig.flush().await;
-    assert!(early.history.join().await.is_err());
-}
-
-// Known issue, expected to fail: nothing in such a history or in a data folder tells the copy from its original.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy took it over")]
-async fn a_copy_of_the_cluster_does_not_take_over_a_history_without_an_owner() {
-    let bucket = Bucket::new("memory", Arc::new(InMemory::new()), None);
-    let cluster = |owner| {
-        let mut description = description(1, 1);
-        description.owner = owner;
-        History::new(bucket.clone(), KEY, description)
-    };
-    cluster(None).join().await.unwrap();
-    _ = cluster(Some([2; 16])).join().await;
-    let original = cluster(Some([1; 16])).join().await;
-    assert!(original.is_ok(), "the copy took it over");
+    assert!(log().await == before);
 }
 
 #[tokio::test(start_paused = true)]
@@ -343,7 +294,7 @@ async fn a_flush_fails_once_a_clone_has_opened_a_later_timeline() {
 #[tokio::test(start_paused = true)]
 async fn an_uploader_is_stuck_only_while_it_keeps_failing() {
     let mut rig = Rig::new();
-    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
+    rig.history.set_ownership(crate::Ownership::NoArchive);
     tokio::time::sleep(Duration::from_millis(5200)).await;
     assert!(rig.archiver.is_stuck());
     rig.stop();

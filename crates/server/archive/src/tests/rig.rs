@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use candor_disk::{DatabaseId, Disk, MemoryDisk};
 use candor_store::*;
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -16,10 +16,12 @@ use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
 use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
+use crate::{Label, Ownership, Takeover};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
 pub const KEY: Key = Key([9; 32]);
+pub const LABEL: Label = Label { id: 7, claim: 8 };
 const JOB: JobId = JobId(1);
 
 /// Every page that has been written.
@@ -36,8 +38,9 @@ pub struct Lone {
     pub clock_error: AtomicI64,
     /// Whether other nodes' clocks say so.
     pub has_other_clocks: AtomicBool,
-    pub began_elsewhere: Mutex<Option<UnixMs>>,
-    pub partners_up: AtomicUsize,
+    /// What two clocks agree on, for pruning. The archive's own clock bounds it.
+    pub rough_time: Mutex<Option<UnixMs>>,
+    pub recorded_end: Mutex<Option<(Epoch, LogPoint)>>,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
     pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
     /// Log that other copies still have.
@@ -71,6 +74,22 @@ pub fn description(cluster: u8, secret: u8) -> Description {
     }
 }
 
+/// That of a node of the cluster that owns the archive.
+pub fn owner(bucket: Bucket, description: Description) -> History {
+    let history = History::new(bucket, KEY, description);
+    history.set_ownership(Ownership::Owner(LABEL));
+    history
+}
+
+/// With the node for its own coordinator.
+pub async fn take_over(history: &History, takeover: Takeover) -> crate::Result<()> {
+    if let Some(label) = history.plan(takeover, history.ownership(), false).await? {
+        history.write_label(label).await?;
+        history.set_ownership(Ownership::Owner(label));
+    }
+    Ok(())
+}
+
 /// Later than all that has happened, and earlier than all that will.
 pub async fn moment() -> UnixMs {
     tokio::time::sleep(Duration::from_millis(300)).await;
@@ -90,8 +109,8 @@ impl Lone {
             is_busy: AtomicBool::new(false),
             clock_error: AtomicI64::new(0),
             has_other_clocks: AtomicBool::new(false),
-            began_elsewhere: Mutex::default(),
-            partners_up: AtomicUsize::new(2),
+            rough_time: Mutex::new(Some(UnixMs::LATEST)),
+            recorded_end: Mutex::default(),
             timings_elsewhere: Mutex::default(),
             partner: Mutex::default(),
             lent: Mutex::default(),
@@ -224,8 +243,12 @@ impl LiveCopy for Arc<Lone> {
             .then(UnixMs::now)
     }
 
-    async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {
-        vec![*self.began_elsewhere.lock(); self.partners_up.load(Ordering::Relaxed)]
+    fn rough_time(&self) -> Option<UnixMs> {
+        *self.rough_time.lock()
+    }
+
+    async fn recorded_end(&self) -> Option<(Epoch, LogPoint)> {
+        *self.recorded_end.lock()
     }
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {
@@ -287,11 +310,11 @@ impl Rig {
     }
 
     fn around(copy: Arc<Lone>, objects: Arc<InMemory>, description: Description) -> Self {
-        let history = History::new(
-            Bucket::new("memory", objects.clone(), None),
-            KEY,
-            description,
-        );
+        let history = owner(Bucket::new("memory", objects.clone(), None), description);
+        let begun = tokio::task::unconstrained(history.write_label(LABEL)).now_or_never();
+        if begun.expect("memory never waits").is_err() {
+            history.set_ownership(Ownership::NoArchive);
+        }
         let mut rig = Self {
             archiver: Self::archiver(&history, &copy),
             objects,
@@ -337,6 +360,24 @@ impl Rig {
         self.try_flush().await.unwrap();
     }
 
+    /// Flushes, and marks the archive as complete `until` then, as the node would.
+    pub async fn mark(&self, until: UnixMs) {
+        self.flush().await;
+        (self.archiver).note_saved(until, self.archiver.archived().unwrap());
+        let (archive, mark) = self.archiver.completeness().unwrap();
+        self.history.save_marks(archive, &[mark]).await.unwrap();
+        *self.copy.recorded_end.lock() = Some((mark.timeline, mark.end));
+    }
+
+    pub fn archiver_that_keeps(&self, keep: Duration) -> Archiver<Arc<Lone>> {
+        let (history, copy) = (self.history.clone(), self.copy.clone());
+        let settings = Settings {
+            keep,
+            ..Settings::default()
+        };
+        Archiver::new(history, DATABASE, IDENTITY, copy, settings)
+    }
+
     pub async fn take_set(&self) {
         self.archiver.want_page_set();
         tokio::time::sleep(Duration::from_secs(20)).await;
@@ -351,7 +392,9 @@ impl Rig {
     /// With empty caches and counters.
     pub fn reader(&self) -> History {
         let bucket = Bucket::new("memory", self.objects.clone(), None);
-        History::new(bucket, KEY, self.history.description().clone())
+        let reader = owner(bucket, self.history.description().clone());
+        reader.set_ownership(self.history.ownership());
+        reader
     }
 
     pub async fn restore(&self, at: UnixMs) -> crate::Result<Contents> {

@@ -109,7 +109,7 @@ async fn only_the_times_that_a_wrong_clock_makes_doubtful_are_refused() {
     let late = rig.copy.contents();
     rig.flush().await;
     edit_in(&rig, 9);
-    rig.flush().await;
+    rig.mark(hours_on(10.0)).await;
     rig.assert_restores(hours_on(2.0), &early).await;
     for doubtful in [3.5, 5.0] {
         let cause = obstacle(&rig, hours_on(doubtful)).await;

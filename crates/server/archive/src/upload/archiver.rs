@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{LiveCopy, Settings, Status};
-use crate::bucket::FolderId;
 use crate::format::{PackName, SetKind};
 use crate::rules::{Marks, Progress, Stalls};
 use crate::timeline::Timeline;
@@ -25,7 +24,9 @@ const FLUSH_POLL: Duration = Duration::from_millis(20);
 /// A flush fails once the uploader has had a problem for this long.
 const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that stays behind the archive for this long is not merely catching up.
-const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for a copy that has a session, and so was not behind.
+pub(super) const AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Another copy may upload once a step has taken this long.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// Log that is held for so long without word of its commit counts as lag.
@@ -64,8 +65,11 @@ pub(super) struct State {
     pub progress: Option<Progress>,
     /// The archive has less than the session believes, so a new one must start.
     pub is_outdated: bool,
-    /// The one that the session listed.
-    pub folder: Option<FolderId>,
+    /// The id of the session's archive, and where the log ends there.
+    pub archive: u64,
+    pub log_end: Option<LogPoint>,
+    /// All that was saved before each time lies before its position.
+    pub saved_by: Vec<(UnixMs, Position)>,
     /// Of the last session, for the lag.
     restorable: Option<Position>,
     /// How far any copy's session is known to have got.
@@ -121,7 +125,7 @@ impl<C: LiveCopy> Archiver<C> {
                 sleep(LOOK_EVERY).await;
                 continue;
             };
-            let timeline = self.timeline(epoch);
+            let (timeline, mut ownership) = (self.timeline(epoch), self.history.watch_ownership());
             let work = async {
                 loop {
                     let Err(error) = self.session(&timeline).await;
@@ -142,6 +146,7 @@ impl<C: LiveCopy> Archiver<C> {
             tokio::select! {
                 () = work => {}
                 () = watch => {}
+                _ = ownership.changed() => self.state.lock().archived = None,
                 never = self.seek_relief(&timeline) => match never {},
             }
             let mut state = self.state.lock();
@@ -250,25 +255,25 @@ impl<C: LiveCopy> Archiver<C> {
 
     async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
         self.watched(self.join(timeline)).await?;
-        self.state.lock().folder = self.history.known_folder();
+        let archive = (self.history.ownership().label())
+            .ok_or(ArchiveError::NotUploading)?
+            .id;
         let (progress, end) = self.watched(self.survey(timeline)).await?;
         let last_change = self.watched(timeline.last_change()).await?;
         self.state.lock().last_change = last_change.map_or(UnixMs(0), |it| it.time);
-        let began = Instant::now();
-        while self.inspect(timeline, |store| store.applied().position)? < progress.end {
-            if began.elapsed() > BEHIND_TIMEOUT {
-                return Err(ArchiveError::Diverged(self.database));
-            }
-            sleep(LOOK_EVERY).await;
-        }
-        let agrees = |store: &Store, end: LogPoint| {
-            let applied = store.applied();
-            store.has_applied(end.last) && (applied.position > end.position || applied == end)
-        };
-        if !self.inspect(timeline, |store| end.is_none_or(|end| agrees(store, end)))? {
+        if !self.catches_up(timeline, progress.end).await? {
             return Err(ArchiveError::Diverged(self.database));
         }
-        self.state.lock().progress = Some(progress);
+        if let Some(end) = end
+            && self.is_foreign(timeline, end).await?
+        {
+            return Err(ArchiveError::Diverged(self.database));
+        }
+        self.watched(self.refuse_foreign_log(timeline)).await?;
+        {
+            let mut state = self.state.lock();
+            (state.progress, state.archive, state.log_end) = (Some(progress), archive, end);
+        }
         self.note(Task::Log, &Ok(()));
         tokio::select! {
             ended = self.upload_log(timeline, end) => ended,
@@ -317,7 +322,17 @@ impl<C: LiveCopy> Archiver<C> {
     /// Has a new session start if the archive has lost something. Returns whether it is whole.
     pub(super) async fn confirm(&self, timeline: &Timeline) -> Result<bool> {
         let believed = self.with_progress(|it| (it.end, it.restorable()))?;
-        self.join(timeline).await?;
+        let checked = async {
+            self.join(timeline).await?;
+            self.refuse_foreign_log(timeline).await
+        };
+        let checked = checked.await;
+        if let Err(ArchiveError::Diverged(_) | ArchiveError::NotOurs { .. }) = checked {
+            // The next session meets the same, so uploading stops and the status tells.
+            self.note(Task::Log, &checked);
+            self.state.lock().is_outdated = true;
+        }
+        checked?;
         let (found, _) = self.survey(timeline).await?;
         let is_whole = found.end >= believed.0 && found.restorable() >= believed.1;
         if !is_whole {

@@ -46,6 +46,7 @@ impl<C: LiveCopy> Archiver<C> {
                     }
                     (end, unreadable_since) = (Some(point), None);
                     last_began = Some(began).filter(|_| point.position >= applied.position);
+                    self.state.lock().log_end = Some(point);
                     self.with_progress(|it| it.end = point.position)?;
                     self.note(Task::Log, &Ok(()));
                 }
@@ -64,11 +65,12 @@ impl<C: LiveCopy> Archiver<C> {
                         "{error}. No restore can end between there and the page set that is now taken"
                     );
                     (end, unreadable_since) = (Some(applied), None);
+                    self.state.lock().log_end = Some(applied);
                     self.with_progress(|it| it.skip_to(applied.position))?;
                     // No log is left to try, and the page set reports its own problems.
                     self.note(Task::Log, &Ok(()));
                 }
-                Err(error @ (ArchiveError::Diverged(_) | ArchiveError::Empty(_))) => {
+                Err(error @ (ArchiveError::Diverged(_) | ArchiveError::NotOurs { .. })) => {
                     return Err(error);
                 }
                 Err(error) => {
@@ -122,7 +124,12 @@ impl<C: LiveCopy> Archiver<C> {
     }
 
     /// Where a clone's log ends looks just like a hole, until the ring is walked from its start.
-    async fn is_inside_a_record(&self, of: &Timeline, mut next: Position, at: Position) -> bool {
+    pub(super) async fn is_inside_a_record(
+        &self,
+        of: &Timeline,
+        mut next: Position,
+        at: Position,
+    ) -> bool {
         let start = next;
         while next < at {
             let records = self.copy.read_log(of.epoch, next, SEGMENT_BYTES).await;
@@ -193,7 +200,7 @@ impl<C: LiveCopy> Archiver<C> {
             delays,
             is_dated_by_marks: false,
         };
-        self.check_mount().await?;
+        self.history.check_label().await?;
         timeline.put_segment(name, segment).await?;
         Ok((name, end))
     }

@@ -6,6 +6,7 @@
 mod archiver;
 mod joining;
 mod log;
+mod marking;
 mod page_sets;
 mod relief;
 mod upkeep;
@@ -13,7 +14,7 @@ mod upkeep;
 use std::ops::Range;
 use std::time::Duration;
 
-use candor_store::{Epoch, PageId, Position, Record, Store, VerifiedPage};
+use candor_store::{Epoch, LogPoint, PageId, Position, Record, Store, VerifiedPage};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -58,8 +59,11 @@ pub trait LiveCopy: Send + Sync + 'static {
     /// No change so far can rightly have a later time, if two nodes' clocks agree on that.
     fn latest_time(&self) -> Option<UnixMs>;
 
-    /// The [`crate::History::began_for_others`] of each other copy's node that answers.
-    fn began_elsewhere(&self) -> impl Future<Output = Vec<Option<UnixMs>>> + Send;
+    /// The time, if two nodes' clocks agree on it within minutes.
+    fn rough_time(&self) -> Option<UnixMs>;
+
+    /// How far the cluster has recorded this archive's log to reach, and in which timeline.
+    fn recorded_end(&self) -> impl Future<Output = Option<(Epoch, LogPoint)>> + Send;
 
     /// The [`Archiver::timings`] of each other copy.
     fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;

@@ -61,7 +61,7 @@ impl<C: LiveCopy> Archiver<C> {
             let avoided = wanted.clone().unwrap_or_default();
             let taken = self.take_page_set(timeline, &avoided).await;
             drop(turn);
-            if let Err(error @ ArchiveError::Empty(_)) = taken {
+            if let Err(error @ ArchiveError::NotOurs { .. }) = taken {
                 return Err(error);
             }
             self.note(Task::PageSets, &taken);
@@ -126,7 +126,12 @@ impl<C: LiveCopy> Archiver<C> {
                 builder.save(SetKind::Partial).await?;
             }
         }
-        builder.finish(ranges).await
+        let set = builder.finish(ranges).await?;
+        // A timeline may have no log in the archive yet.
+        if set.through == from.position {
+            self.state.lock().log_end.get_or_insert(from);
+        }
+        Ok(set)
     }
 }
 
@@ -244,7 +249,7 @@ impl<C: LiveCopy> Builder<'_, C> {
         if self.open.bytes.is_empty() {
             return Ok(());
         }
-        self.archiver.check_mount().await?;
+        self.archiver.history.check_label().await?;
         let next = OpenPack::new(self.timeline, self.open.number + 1);
         let full = std::mem::replace(&mut self.open, next);
         let (object, bytes) = (
@@ -299,7 +304,7 @@ impl<C: LiveCopy> Builder<'_, C> {
             self.archiver.state.lock().wait_for(through);
             sleep(LOOK_EVERY).await;
         }
-        self.archiver.check_mount().await?;
+        self.archiver.history.check_label().await?;
         self.timeline.put_manifest(name, &self.manifest).await?;
         self.unsaved_bytes = 0;
         Ok(name)

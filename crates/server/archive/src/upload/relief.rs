@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::archiver::{LOOK_EVERY, RETRY_AFTER};
 use super::{Archiver, LiveCopy};
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Result, UnixMs};
+use crate::{Result, UnixMs};
 
 /// After `log_every`.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -74,17 +74,11 @@ impl<C: LiveCopy> Archiver<C> {
 
     /// Uploads one segment for another copy, which knows the archive's log to reach `from`. Returns its end.
     pub async fn relieve(&self, timeline: Epoch, from: Position) -> Result<Position> {
-        let (timeline, bucket) = (self.timeline(timeline), self.history.bucket());
+        let timeline = self.timeline(timeline);
         let applied = self.inspect(&timeline, |store| store.applied().position)?;
         // With a session, it has stood in by now.
         if let Ok(end) = self.with_progress(|it| it.end) {
             return Ok(end);
-        }
-        let (own, theirs) = tokio::join!(self.history.began(), self.copy.began_elsewhere());
-        let own = own?.ok_or_else(|| ArchiveError::Empty(bucket.url()))?;
-        self.history.note_witnesses(own, &theirs);
-        if !self.history.is_shared(own, &theirs) {
-            return Err(ArchiveError::NotShared(bucket.url()));
         }
         let uploaded = self.upload_segment(&timeline, from..applied, None, UnixMs::LATEST);
         Ok(uploaded.await?.0.end)

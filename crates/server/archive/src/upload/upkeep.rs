@@ -43,8 +43,10 @@ impl<C: LiveCopy> Archiver<C> {
                 // First, since an archive that is full is never found to be whole.
                 if pruned != Some(turn(PRUNE_EVERY)) {
                     self.join(timeline).await?;
-                    self.prune(timeline).await?;
-                    pruned = Some(turn(PRUNE_EVERY));
+                    if let Some(agreed) = self.copy.rough_time() {
+                        self.prune(timeline, agreed).await?;
+                        pruned = Some(turn(PRUNE_EVERY));
+                    }
                 }
                 if !self.confirm(timeline).await? {
                     return Ok(());
@@ -59,14 +61,15 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
-    /// A node's clock that is far ahead must not empty the archive, so the archive's own is asked too.
-    async fn prune(&self, timeline: &Timeline) -> Result<()> {
+    /// No clock that is far ahead may empty the archive. So it goes by the time that two nodes have
+    /// `agreed` on, or by the archive's own if that is earlier.
+    async fn prune(&self, timeline: &Timeline, agreed: UnixMs) -> Result<()> {
         let (bucket, mut newest) = (timeline.bucket(), format!("{}/clock", timeline.prefix));
         // A full archive takes no probe, and must still be pruned.
         if let Err(error) = bucket.write(&newest, Bytes::from_static(b"\n")).await {
             newest = timeline.set_object(timeline.sets().await?.pop().ok_or(error)?);
         }
-        let now = bucket.written_at(&newest).await?.min(UnixMs::now());
+        let now = bucket.written_at(&newest).await?.min(agreed);
         timeline.prune(now.minus(self.settings.keep)).await
     }
 

@@ -98,7 +98,7 @@ impl Coordinator {
     }
 
     /// The record after the swap, with the bytes that the next swap must expect.
-    async fn transact_record<R: Record>(
+    pub(super) async fn transact_record<R: Record>(
         &self,
         key: String,
         swap: Option<(Option<Bytes>, R)>,

@@ -3,6 +3,7 @@
 //! [`Coordinator`] holds all the logic. Under it lies a small key-value store (`backend`), which
 //! is either etcd or [`BuiltInCoordinator`]. What is stored there is described in `records`.
 
+mod archive;
 mod backend;
 mod built_in;
 mod client;
@@ -15,6 +16,7 @@ pub(crate) mod records;
 mod restores;
 mod upkeep;
 
+pub use archive::{ArchiveRecord, ArchivedEnd};
 pub use backend::CoordinatorAddress;
 pub use built_in::BuiltInCoordinator;
 pub use client::Coordinator;

@@ -46,6 +46,11 @@ impl Keys {
         format!("{}/layout", self.prefix)
     }
 
+    /// For a record that is described where it is used.
+    pub fn other(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+
     pub fn commits(&self, node: NodeId) -> String {
         format!("{}/commits/{node}", self.prefix)
     }

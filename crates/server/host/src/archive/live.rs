@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_archive::{LiveCopy, Timings, UnixMs};
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
+use candor_store::{
+    Epoch, Interrupt, JobId, LogPoint, PageId, Position, Record, Step, Store, VerifiedPage,
+};
 use futures_util::future::join_all;
 
 use super::{Ask, RELIEF_TIMEOUT, Told};
@@ -101,17 +103,13 @@ impl LiveCopy for Live {
         self.host.latest_time()
     }
 
-    async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {
-        let ask = async |node| match self.host.ask_archiver(node, Ask::Began, PEER_TIMEOUT).await {
-            Some(Told::Began(began)) => Some(began),
-            _ => None,
-        };
-        let partners = self.host.partners([self.database]).into_iter();
-        join_all(partners.map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+    fn rough_time(&self) -> Option<UnixMs> {
+        self.host.time_for_marks()
+    }
+
+    async fn recorded_end(&self) -> Option<(Epoch, LogPoint)> {
+        let recorded = self.host.recorded_end(self.database).await?;
+        Some((recorded.timeline, recorded.end))
     }
 
     async fn timings_elsewhere(&self, log: Range<Position>) -> Vec<Timings> {

@@ -2,6 +2,8 @@
 //! copy's lock only to look, so an archive that is down or slow delays no mail.
 
 mod live;
+mod marks;
+mod ownership;
 mod partners;
 #[cfg(test)]
 mod tests;
@@ -9,12 +11,14 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, History, OwnLog, Settings, Status, Timings, UnixMs, Verification,
+    ArchiveError, Archiver, Beginning, History, OwnLog, Settings, Status, Timings, UnixMs,
+    Verification,
 };
+use candor_cluster::ArchivedEnd;
 use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId, Store};
@@ -29,6 +33,7 @@ use crate::copy::{HostedCopy, Work};
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 use live::Live;
+pub use ownership::TakeoverError;
 use partners::{Partners, Standing, follow_partners};
 
 const THREADS: usize = 2;
@@ -55,18 +60,27 @@ pub(crate) struct Archive {
     partners: RwLock<Partners>,
     searches: Arc<Semaphore>,
     orders: Arc<Semaphore>,
+    /// The archive that the node had under a release without labels.
+    unlabelled: Option<Beginning>,
+    reading_record: tokio::sync::Mutex<()>,
+    /// What this node has put in the coordinator, and when.
+    recorded_ends: Mutex<BTreeMap<DatabaseId, (Instant, ArchivedEnd)>>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
     Status,
-    Flush(DatabaseId, Lsn),
+    /// All that was saved before that time lies before that position.
+    Flush(DatabaseId, Lsn, Option<UnixMs>),
+    /// With a position that the active has applied.
+    SetForeignObjectsAside(DatabaseId, Position),
     Verify(DatabaseId),
     /// Committed log of that timeline, for an uploader whose own has a hole.
     Log(DatabaseId, Epoch, Position),
     Standing,
-    /// When this cluster's history began, by the archive that the node sees.
-    Began,
+    /// The coordinator's record of the archive has changed.
+    ReadRecord,
+    FindProbe(u64),
     Timings(DatabaseId, Position, Position),
     Relieve(DatabaseId, Epoch, Position),
 }
@@ -79,14 +93,21 @@ pub(crate) enum Told {
     Log(Vec<Bytes>),
     Failed(String),
     Standing(Standing),
-    Began(Option<UnixMs>),
+    Found(bool),
+    SetAside(u64),
     Timings(Timings),
     Relieved(Position),
 }
 
 impl Host {
-    /// Call it once, straight after [`Host::start`].
-    pub fn start_archiving(&self, history: History, settings: Settings) -> io::Result<()> {
+    /// Call it once, straight after [`Host::start`]. `unlabelled` is the archive that the node had
+    /// under a release without labels.
+    pub fn start_archiving(
+        &self,
+        history: History,
+        settings: Settings,
+        unlabelled: Option<Beginning>,
+    ) -> io::Result<()> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(THREADS)
             .max_blocking_threads(MAX_BLOCKING_THREADS)
@@ -100,15 +121,22 @@ impl Host {
             partners: RwLock::default(),
             searches: Arc::new(Semaphore::new(MAX_SEARCHES)),
             orders: Arc::new(Semaphore::new(MAX_ORDERS)),
+            unlabelled,
+            reading_record: Default::default(),
+            recorded_ends: Mutex::default(),
         });
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
         self.0.pacer.use_archive();
         archive.runtime.spawn(follow_copies(self.clone(), settings));
         archive.runtime.spawn(follow_partners(self.clone()));
-        archive
-            .runtime
-            .spawn(follow_histories(archive.history.clone()));
+        let (runtime, history) = (&archive.runtime, || archive.history.clone());
+        runtime.spawn(follow_histories(history()));
+        runtime.spawn(marks::keep_saving_marks(self.clone()));
+        runtime.spawn(ownership::follow_record(self.clone(), history()));
+        if unlabelled.is_some() {
+            runtime.spawn(ownership::upgrade(self.clone(), history()));
+        }
         Ok(())
     }
 
@@ -161,9 +189,26 @@ impl Host {
         node: NodeId,
         database: DatabaseId,
         through: Lsn,
+        asked_at: Option<UnixMs>,
     ) -> Option<Result<(), String>> {
-        match (self.ask_archiver(node, Ask::Flush(database, through), ORDER_TIMEOUT)).await? {
+        let flush = Ask::Flush(database, through, asked_at);
+        match self.ask_archiver(node, flush, ORDER_TIMEOUT).await? {
             Told::Flushed => Some(Ok(())),
+            Told::Failed(problem) => Some(Err(problem)),
+            _ => None,
+        }
+    }
+
+    /// The same. Returns how many there were.
+    pub async fn set_foreign_objects_aside(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        applied: Position,
+    ) -> Option<Result<u64, String>> {
+        let ask = Ask::SetForeignObjectsAside(database, applied);
+        match self.ask_archiver(node, ask, ORDER_TIMEOUT).await? {
+            Told::SetAside(objects) => Some(Ok(objects)),
             Told::Failed(problem) => Some(Err(problem)),
             _ => None,
         }
@@ -213,17 +258,30 @@ impl Host {
         let outcome = match ask {
             Ask::Status => Ok(Told::Status(self.own_archive_status())),
             Ask::Standing => Ok(Told::Standing(self.standing(self.0.archive.get()?))),
-            Ask::Began => {
-                let began = self.0.archive.get()?.history.began_for_others();
-                let began = tokio::time::timeout(STATUS_TIMEOUT, began).await;
-                began.ok()?.map(Told::Began)
+            Ask::ReadRecord => {
+                _ = self.read_ownership(&self.0.archive.get()?.history).await;
+                return None;
             }
-            Ask::Flush(id, through) => {
-                let flushed = archiver(id)?.flush(through).await;
-                if flushed.is_ok() {
-                    _ = self.0.archive.get()?.history.note_new_histories().await;
-                }
-                flushed.map(|()| Told::Flushed)
+            Ask::FindProbe(probe) => {
+                let found = self.0.archive.get()?.history.finds_probe(probe).await;
+                Ok(Told::Found(found.unwrap_or(false)))
+            }
+            Ask::Flush(id, through, asked_at) => {
+                let (archive, archiver) = (self.0.archive.get()?, archiver(id)?);
+                let flush = async {
+                    archiver.flush(through).await?;
+                    if let Some((time, (timeline, _))) = asked_at.zip(archiver.archived()) {
+                        archiver.note_saved(time, (timeline, through.position));
+                    }
+                    self.save_marks(archive, Some(id)).await?;
+                    _ = archive.history.note_new_histories().await;
+                    Ok(Told::Flushed)
+                };
+                flush.await
+            }
+            Ask::SetForeignObjectsAside(id, applied) => {
+                let objects = archiver(id)?.set_foreign_objects_aside(applied).await;
+                objects.map(Told::SetAside)
             }
             Ask::Timings(id, start, end) => Ok(Told::Timings(archiver(id)?.timings(start..end))),
             Ask::Relieve(id, timeline, from) => {
@@ -280,6 +338,17 @@ impl Host {
             };
             let Ok((found, is_conclusive)) = found else {
                 return answer(Vec::new(), Vec::new());
+            };
+            // The archive may lack a page only because it is an older copy.
+            let archive = host.0.archive.get().expect("it has been searched");
+            let archiver = archive.archivers.lock().get(&copy.id).cloned();
+            let lacks = |(page, version): &(PageId, Lsn)| {
+                found.get(page).is_none_or(|it| it.version() != *version)
+            };
+            let is_conclusive = match archiver.filter(|_| is_conclusive && wanted.iter().any(lacks))
+            {
+                Some(archiver) => archiver.check_recorded_end().await.is_ok(),
+                None => is_conclusive,
             };
             let images =
                 (found.iter()).map(|(&page, it)| (page, Bytes::copy_from_slice(it.image())));

@@ -30,6 +30,8 @@ type Views = BTreeMap<DatabaseId, View>;
 struct View {
     /// The timeline and the end of the applied log.
     applied: (Epoch, Position),
+    /// The same for all its log, committed or not.
+    end: (Epoch, Position),
     /// The active and the ackers, by the last record that the node has.
     roles: Option<(NodeId, Vec<NodeId>)>,
 }
@@ -122,13 +124,23 @@ impl Host {
     }
 
     fn views(&self) -> Views {
-        let end = |it: &Store| (it.applied_timeline(), it.applied().position);
+        let ends = |it: &Store| {
+            let applied = (it.applied_timeline(), it.applied().position);
+            (applied, (it.timeline(), it.end().position))
+        };
         let look = |id| {
-            let applied = (self.0.copies.get(&id)?)
-                .inspect(|it| end(it.replica().store()))
+            let (applied, end) = (self.0.copies.get(&id)?)
+                .inspect(|it| ends(it.replica().store()))
                 .ok()?;
             let roles = self.assignment(id).map(|it| (it.active, it.ackers.clone()));
-            Some((id, View { applied, roles }))
+            Some((
+                id,
+                View {
+                    applied,
+                    end,
+                    roles,
+                },
+            ))
         };
         self.hosted().filter_map(look).collect()
     }
@@ -170,6 +182,15 @@ impl Host {
     }
 }
 
+/// Each saved change is on two copies. So the `ends` of all logs but one reach beyond it.
+fn end_of_all_saved<E: Ord>(
+    copies: &[NodeId],
+    ends: impl Iterator<Item = (NodeId, E)>,
+) -> Option<E> {
+    let ends = Vec::from_iter(ends.filter(|it| copies.contains(&it.0)).map(|it| it.1));
+    (ends.len() + 1 >= copies.len()).then(|| ends.into_iter().max())?
+}
+
 pub(super) async fn follow_partners(host: Host) {
     let archive = host.0.archive.get().expect("it has just been set");
     let (mut asked, mut changed_at, mut could_before) = (BTreeSet::new(), Instant::now(), false);
@@ -182,6 +203,7 @@ pub(super) async fn follow_partners(host: Host) {
             let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
             (node, told)
         };
+        let time = host.time_for_marks();
         let (views, began) = (host.views(), Instant::now());
         let answers = join_all(asked.iter().copied().map(ask)).await;
         let archivers = archive.archivers.lock().clone();
@@ -190,6 +212,16 @@ pub(super) async fn follow_partners(host: Host) {
                 for (id, &archived) in &standing.archived {
                     archivers.get(id).inspect(|it| it.note_archived(archived));
                 }
+            }
+        }
+        for (&id, archiver) in &archivers {
+            let theirs = answers.iter().filter_map(|(node, told)| match told {
+                Some(Told::Standing(it)) => Some((*node, it.views.get(&id)?.end)),
+                _ => None,
+            });
+            let ends = theirs.chain(views.get(&id).map(|it| (host.me(), it.end)));
+            if let Some((time, end)) = time.zip(end_of_all_saved(&host.copies(id), ends)) {
+                archiver.note_saved(time, end);
             }
         }
         let (is_any_stuck, does_any_hang, is_early) = {
@@ -209,8 +241,8 @@ pub(super) async fn follow_partners(host: Host) {
                 (partners.standings.len() < 2 || is_any_absent) && changed_at.elapsed() < ASK_EVERY,
             )
         };
-        let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
-        let could = is_any_stuck && matches!(probe().await, Ok(Ok(Some(_))));
+        let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.check_label());
+        let could = is_any_stuck && matches!(probe().await, Ok(Ok(_)));
         // Twice in a row, since an archive that has just come back finds every uploader stuck.
         // One that hangs has used up the time for that.
         archive.partners.write().may_stand_in = could && (could_before || does_any_hang);
@@ -229,12 +261,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_copy_that_is_cut_off_cannot_tell_that_nothing_was_saved() {
+        let copies = [1, 2, 3].map(NodeId);
+        let end = |ends: &[(u32, u64)]| {
+            end_of_all_saved(&copies, ends.iter().map(|&(node, end)| (NodeId(node), end)))
+        };
+        assert_eq!(end(&[(1, 10)]), None);
+        assert_eq!(end(&[(1, 10), (4, 10)]), None);
+        assert_eq!(end(&[(1, 10), (3, 20)]), Some(20));
+    }
+
+    #[test]
     fn a_partner_with_another_record_is_passed_over_once_it_has_had_time_to_learn() {
         let (mut partners, start) = (Partners::default(), Instant::now());
         let (node, database) = (NodeId(3), DatabaseId(0));
         let views = |active| {
             let (applied, roles) = ((Epoch(0), Position(0)), Some((NodeId(active), vec![node])));
-            Views::from([(database, View { applied, roles })])
+            Views::from([(
+                database,
+                View {
+                    applied,
+                    end: applied,
+                    roles,
+                },
+            )])
         };
         let standing = Standing {
             absent: BTreeSet::new(),

@@ -1,0 +1,148 @@
+//! How far the archive is complete.
+//!
+//! An idle database uploads nothing, and neither does one whose uploads have stopped. So every few
+//! seconds each node saves *marks* for the databases that it uploads, all in one object.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_store::{Epoch, LogPoint};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::error::damage;
+use crate::format::note;
+use crate::timeline::REQUESTS_IN_FLIGHT;
+use crate::{Flaw, History, Result, UnixMs};
+
+/// Of each database.
+const MAX_MARKED_TIMELINES: usize = 8;
+/// A folder's marks are written in place, so a reader may meet half a write.
+const TORN_READ_TRIES: usize = 3;
+const TORN_READ_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompletenessMark {
+    pub database: DatabaseId,
+    pub timeline: Epoch,
+    /// The archive has had the log up to here.
+    pub end: LogPoint,
+    /// All that was saved before this time lies before `end`.
+    pub until: UnixMs,
+}
+
+/// Names one write of a node's marks. A copy of the archive that lacks it is an older one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub archive: u64,
+    pub serial: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NodeMarks {
+    saved: Saved,
+    marks: Vec<CompletenessMark>,
+}
+
+impl Saved {
+    pub(crate) fn is_after(self, found: &NodeMarks) -> bool {
+        self.archive == found.saved.archive && self.serial > found.saved.serial
+    }
+}
+
+impl CompletenessMark {
+    /// Both are of one timeline, in which the log only grows.
+    fn merge(self, other: Self) -> Self {
+        let ends = [self.end, other.end];
+        Self {
+            end: ends[usize::from(other.end.position > self.end.position)],
+            until: self.until.max(other.until),
+            ..self
+        }
+    }
+}
+
+/// One mark for each database and timeline.
+fn merged(marks: impl IntoIterator<Item = CompletenessMark>) -> Vec<CompletenessMark> {
+    let mut all = BTreeMap::<_, CompletenessMark>::new();
+    for mark in marks {
+        let entry = all.entry((mark.database, mark.timeline));
+        entry.and_modify(|it| *it = it.merge(mark)).or_insert(mark);
+    }
+    all.into_values().collect()
+}
+
+impl History {
+    /// Call it before any request, with what the node has kept. It is to keep later values.
+    pub fn recall(&self, node: u32, kept: Option<Saved>) -> watch::Receiver<Option<Saved>> {
+        _ = self.0.node.set(node);
+        self.0.saved.send_replace(kept);
+        self.0.saved.subscribe()
+    }
+
+    pub(crate) fn last_saved(&self) -> Option<Saved> {
+        *self.0.saved.borrow()
+    }
+
+    fn marks_object(&self, node: u32) -> String {
+        format!("{}/marks/{node}", self.description().name())
+    }
+
+    fn own_marks_object(&self) -> String {
+        self.marks_object(self.0.node.get().copied().unwrap_or_default())
+    }
+
+    pub(crate) async fn own_marks(&self) -> Result<Option<NodeMarks>> {
+        Ok(damage(self.note(&self.own_marks_object()).await)?.ok())
+    }
+
+    /// Adds to this node's marks, unless the archive no longer has the id for which they were made.
+    pub async fn save_marks(&self, archive: u64, new: &[CompletenessMark]) -> Result<()> {
+        let _turn = self.0.saving_marks.lock().await;
+        if self.check_label().await?.id != archive {
+            return Err(crate::ArchiveError::NotUploading);
+        }
+        let old = (self.own_marks().await?).filter(|it| it.saved.archive == archive);
+        let last = self.last_saved().filter(|it| it.archive == archive);
+        let serials = old.iter().map(|it| it.saved).chain(last);
+        let serial = serials.map(|it| it.serial).max().unwrap_or(0) + 1;
+        let all = merged(old.into_iter().flat_map(|it| it.marks).chain(new.to_vec()));
+        let newest = all
+            .chunk_by(|one, next| one.database == next.database)
+            .flat_map(|it| &it[it.len().saturating_sub(MAX_MARKED_TIMELINES)..]);
+        let (saved, marks) = (Saved { archive, serial }, newest.copied().collect());
+        let object = self.own_marks_object();
+        let bytes = note::encode(&NodeMarks { saved, marks }, &self.seal(&object));
+        self.bucket().overwrite(&object, bytes).await?;
+        self.0.saved.send_replace(Some(saved));
+        Ok(())
+    }
+
+    /// One for each timeline. `None` if the archive has no label: what wrote it made no marks.
+    pub(crate) async fn marks(&self, of: DatabaseId) -> Result<Option<Vec<CompletenessMark>>> {
+        let Some(label) = self.label().await? else {
+            return Ok(None);
+        };
+        let folder = format!("{}/marks", self.description().name());
+        let names = self.bucket().list(&folder).await?.objects.into_iter();
+        let nodes = Vec::from_iter(names.filter_map(|(name, _)| name.parse().ok()));
+        let reads = stream::iter(nodes).map(|node| self.marks_by(node));
+        let found: Vec<_> = reads.buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
+        let found = (found.into_iter().flatten()).filter(|it| it.saved.archive == label.id);
+        let marks = found.flat_map(|it| it.marks);
+        Ok(Some(merged(marks.filter(|it| it.database == of))))
+    }
+
+    async fn marks_by(&self, node: u32) -> Result<Option<NodeMarks>> {
+        for _ in 0..TORN_READ_TRIES {
+            match damage(self.note(&self.marks_object(node)).await)? {
+                Ok(marks) => return Ok(Some(marks)),
+                Err(damaged) if damaged.flaw == Flaw::Missing => break,
+                Err(_) => tokio::time::sleep(TORN_READ_PAUSE).await,
+            }
+        }
+        Ok(None)
+    }
+}

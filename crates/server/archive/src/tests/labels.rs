@@ -1,0 +1,215 @@
+//! A URL that does not lead to the cluster's archive, and a cluster that does not own it.
+
+use std::path::Path;
+use std::process::Command;
+
+use super::rig::*;
+use crate::{ArchiveError, Beginning, Bucket, History, Mismatch, Ownership, Takeover, UnixMs};
+
+fn mismatch<T>(outcome: crate::Result<T>) -> Option<Mismatch> {
+    match outcome {
+        Ok(_) => None,
+        Err(ArchiveError::NotOurs { reason, .. }) => Some(reason),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+fn node(folder: &Path, ownership: Ownership) -> History {
+    let bucket = Bucket::open(&format!("file://{}", folder.display())).unwrap();
+    let history = History::new(bucket, KEY, description(1, 1));
+    history.set_ownership(ownership);
+    history
+}
+
+/// A mount point, at first with the volume `old`.
+struct Volumes(tempfile::TempDir);
+
+impl Volumes {
+    fn new() -> Self {
+        let volumes = Self(tempfile::tempdir().unwrap());
+        volumes.run("mkdir old bare && ln -s old point");
+        volumes
+    }
+
+    fn run(&self, script: &str) {
+        let mut shell = Command::new("sh");
+        let status = shell.args(["-c", script]).current_dir(&self.0).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    fn mount(&self, volume: &str) {
+        self.run(&format!("ln -s {volume} next && mv -T next point"));
+    }
+
+    fn node(&self, ownership: Ownership) -> History {
+        node(&self.0.path().join("point"), ownership)
+    }
+
+    async fn begun(&self) -> History {
+        let node = self.node(Ownership::NoArchive);
+        take_over(&node, Takeover::Begin).await.unwrap();
+        node
+    }
+}
+
+async fn save_marks(node: &History) -> crate::Result<()> {
+    (node.save_marks(node.ownership().label().unwrap().id, &[])).await
+}
+
+#[tokio::test]
+async fn no_node_begins_an_archive_whatever_it_has_forgotten() {
+    let volumes = Volumes::new();
+    let owner = volumes.begun().await.ownership();
+    volumes.mount("bare");
+    for (ownership, reason) in [
+        (owner, Mismatch::Missing),
+        (Ownership::NoArchive, Mismatch::NotBegun),
+        (Ownership::Unknown, Mismatch::OwnerUnknown),
+    ] {
+        assert_eq!(mismatch(volumes.node(ownership).join().await), Some(reason));
+    }
+    for takeover in [Takeover::Begin, Takeover::Claim, Takeover::Resume] {
+        let refusal = mismatch(take_over(&volumes.node(owner), takeover).await);
+        assert_eq!(refusal, Some(Mismatch::Missing), "{takeover:?}");
+    }
+    let upgrade = take_over(&volumes.node(Ownership::NoArchive), Takeover::Upgrade).await;
+    assert_eq!(mismatch(upgrade), Some(Mismatch::NotBegun));
+    volumes.run("rmdir bare");
+}
+
+#[tokio::test]
+async fn an_archive_that_was_begun_anew_is_not_mixed_up_with_the_first() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    volumes.mount("bare");
+    take_over(&node, Takeover::BeginAnew).await.unwrap();
+    node.join().await.unwrap();
+    volumes.mount("old");
+    assert_eq!(mismatch(node.join().await), Some(Mismatch::OtherArchive));
+    for takeover in [Takeover::BeginAnew, Takeover::Claim] {
+        assert!(take_over(&node, takeover).await.is_err());
+    }
+    take_over(&node, Takeover::Resume).await.unwrap();
+    node.join().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_takeover_that_was_interrupted_keeps_its_label() {
+    let volumes = Volumes::new();
+    let (node, recorded) = (volumes.node(Ownership::NoArchive), Ownership::Owner(LABEL));
+    let planned = node.plan(Takeover::Begin, recorded, true).await.unwrap();
+    assert_eq!(planned, Some(LABEL));
+}
+
+#[tokio::test]
+async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_archive() {
+    for backup in ["true", "cp -al old backup"] {
+        let volumes = Volumes::new();
+        let mut node = volumes.begun().await;
+        save_marks(&node).await.unwrap();
+        volumes.run(&format!("cp -a old new && {backup}"));
+        for (found, is_real) in [("new", true), ("old", false), ("new", true)] {
+            volumes.mount(found);
+            let restarted = volumes.node(node.ownership());
+            restarted.recall(0, node.last_saved());
+            node = restarted;
+            let expected = (!is_real).then_some(Mismatch::OlderCopy);
+            assert_eq!(mismatch(node.join().await), expected);
+            assert_eq!(mismatch(save_marks(&node).await), expected);
+            assert_eq!(node.is_whole_and_ours().await.unwrap(), is_real);
+            let snapshot = node.snapshot(DATABASE, IDENTITY, UnixMs::LATEST).await;
+            let is_refused = matches!(snapshot, Err(ArchiveError::NotOurs { .. }));
+            assert_eq!(is_refused, !is_real);
+        }
+    }
+}
+
+#[tokio::test]
+async fn new_marks_change_no_backup_by_hard_links() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    save_marks(&node).await.unwrap();
+    volumes.run("cp -al old backup && cp -a old expected");
+    save_marks(&node).await.unwrap();
+    volumes.run("diff -r backup expected && ! diff -rq old expected > /dev/null");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_cluster_uses_the_archive_only_once_it_has_claimed_it() {
+    for (secret, ownership, words) in [
+        (2, Ownership::Owner(LABEL), "another peer_secret"),
+        (1, Ownership::NoArchive, "another coordinator"),
+        (1, Ownership::Lapsed(LABEL), "was restored"),
+    ] {
+        let mut rig = Rig::new();
+        rig.copy.fill(0..16);
+        rig.flush().await;
+        let (original, before) = (rig.history.clone(), rig.all_objects().await);
+        let mut description = description(1, 1);
+        description.owner = Some([secret; 16]);
+        rig.history = History::new(original.bucket().clone(), KEY, description);
+        rig.history.set_ownership(ownership);
+        rig.start();
+        rig.copy.edit(0..8, 1);
+        let refusal = rig.try_flush().await.unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+        _ = take_over(&rig.history, Takeover::Upgrade).await;
+        _ = take_over(&rig.history, Takeover::BeginAnew).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2 * 3600)).await;
+        assert!(rig.all_objects().await == before);
+        let wanted = rig.copy.versions();
+        let search = (rig.history).find_own_pages(DATABASE, IDENTITY, &wanted, None);
+        assert!(mismatch(search.await).is_some());
+
+        take_over(&rig.history, Takeover::Claim).await.unwrap();
+        rig.flush().await;
+        assert!(mismatch(original.join().await).is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uploader_stops_at_its_next_write_once_another_cluster_has_claimed_the_archive() {
+    let rig = Rig::new();
+    rig.flush().await;
+    take_over(&rig.reader(), Takeover::Claim).await.unwrap();
+    let before = rig.all_objects().await;
+    rig.copy.fill(0..8);
+    assert!(rig.try_flush().await.is_err());
+    assert!(rig.all_objects().await == before);
+}
+
+#[tokio::test]
+async fn an_archive_without_a_label_goes_to_no_cluster_by_itself() {
+    let volumes = Volumes::new();
+    let node = volumes.node(Ownership::NoArchive);
+    node.describe().await.unwrap();
+    assert_eq!(mismatch(node.join().await), Some(Mismatch::Unlabelled));
+    take_over(&node, Takeover::Claim).await.unwrap();
+    node.join().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_vouches_only_for_the_unlabelled_archive_that_it_had() {
+    let volumes = Volumes::new();
+    let node = volumes.node(Ownership::NoArchive);
+    node.describe().await.unwrap();
+    let began = node.described().await.unwrap().unwrap().1.0;
+    volumes.run("cp -a old new && cd new/0* && mkdir visits && touch visits/0000000000000007");
+    for (volume, time, is_seen, matches) in [
+        ("new", began, true, true),
+        ("new", began + 500, true, false),
+        ("new", began, false, false),
+        ("old", began, true, false),
+        ("bare", began, true, false),
+    ] {
+        volumes.mount(volume);
+        let known = serde_json::json!({
+            "time": time,
+            "has_vanished": false,
+            "visit": {"folder": [1, null], "name": 7},
+            "is_seen": is_seen,
+        });
+        let known: Beginning = serde_json::from_value(known).unwrap();
+        assert_eq!(node.began_as(known).await.unwrap(), matches, "{volume}");
+    }
+}

@@ -1,0 +1,82 @@
+//! Writes down how far the archive has got: in the archive, and then in the coordinator.
+
+use std::time::{Duration, Instant};
+
+use candor_archive::{ArchiveError, CompletenessMark, UnixMs};
+use candor_cluster::ArchivedEnd;
+use candor_disk::DatabaseId;
+use futures_util::future::join_all;
+
+use super::Archive;
+use crate::Host;
+
+const SAVE_MARKS_EVERY: Duration = Duration::from_secs(3);
+/// For each database that has changed, and at each flush.
+const RECORD_END_EVERY: Duration = Duration::from_secs(60);
+/// Uploads go on without the coordinator.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Host {
+    /// By a clock that two nodes agree on, closely if they can.
+    pub fn time_for_marks(&self) -> Option<UnixMs> {
+        let roughly = || Some(UnixMs(self.agreed_unix_seconds()?.saturating_mul(1000)));
+        self.agreed_time().or_else(roughly)
+    }
+
+    /// Saves the marks of all the databases that this node uploads.
+    pub(super) async fn save_marks(
+        &self,
+        archive: &Archive,
+        flushed: Option<DatabaseId>,
+    ) -> Result<(), ArchiveError> {
+        let Some(label) = archive.history.ownership().label() else {
+            return Err(ArchiveError::NotUploading);
+        };
+        let archivers = archive.archivers.lock().clone();
+        let marks = archivers.values().filter_map(|it| it.completeness());
+        let marks = Vec::from_iter(marks.filter(|it| it.0 == label.id).map(|it| it.1));
+        archive.history.save_marks(label.id, &marks).await?;
+        let record = async |mark: &CompletenessMark| {
+            let new = ArchivedEnd {
+                archive: label.id,
+                timeline: mark.timeline,
+                end: mark.end,
+            };
+            let last = archive.recorded_ends.lock().get(&mark.database).copied();
+            let is_due = last.is_none_or(|(at, last)| {
+                let may_wait = last.archive == new.archive && flushed != Some(mark.database);
+                !last.covers(&new) && (!may_wait || at.elapsed() >= RECORD_END_EVERY)
+            });
+            let id = mark.database;
+            let raise = self.with_coordinator(async move |it| it.raise_archived_end(id, new).await);
+            if is_due && raise.await.is_ok() {
+                (archive.recorded_ends.lock()).insert(mark.database, (Instant::now(), new));
+            }
+        };
+        join_all(marks.iter().map(record)).await;
+        Ok(())
+    }
+
+    /// Of the present archive. Without the coordinator, it is the last that this node has recorded.
+    pub(super) async fn recorded_end(&self, database: DatabaseId) -> Option<ArchivedEnd> {
+        let archive = self.0.archive.get()?;
+        let read = self.with_coordinator(async move |it| it.archived_end(database).await);
+        let recorded = match tokio::time::timeout(COORDINATOR_TIMEOUT, read).await {
+            Ok(Ok(recorded)) => recorded,
+            _ => archive.recorded_ends.lock().get(&database).map(|it| it.1),
+        };
+        let label = archive.history.ownership().label()?;
+        recorded.filter(|it| it.archive == label.id)
+    }
+}
+
+/// The uploaders report what is wrong with the archive.
+pub(super) async fn keep_saving_marks(host: Host) {
+    let archive = host.0.archive.get().expect("it has just been set");
+    let mut turns = tokio::time::interval(SAVE_MARKS_EVERY);
+    turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        turns.tick().await;
+        _ = host.save_marks(archive, None).await;
+    }
+}

@@ -1,0 +1,155 @@
+"""Only the cluster that owns an archive writes to it, and a restore knows how far that has got."""
+
+import contextlib
+import datetime
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import mail
+from harness.archive import ArchiveCase, moment
+from harness.cluster import Cluster, address
+from harness.syncing.shuffler import multiappend
+
+USER = address(0)
+
+
+class OwnerCase(ArchiveCase):
+    def begin(self, **options):
+        self.start(databases=1, users=1, **options).wait_healthy()
+        self.deliver([USER])
+        self.flush()
+
+    def succeed(self, *command):
+        result = self.cluster.command(*command, seconds=120)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return result.stdout
+
+    def assert_refused(self, words, *command):
+        result = self.cluster.command(*command, seconds=120)
+        self.assertEqual(result.returncode, 1, result.stdout)
+        self.assertIn(words, result.stderr)
+
+    def assert_all_is_restored(self):
+        self.succeed("archive flush")
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
+
+class AnotherCoordinator(OwnerCase):
+    """The archive cannot tell these from a copy of the cluster."""
+
+    uses_etcd = True
+
+    def assert_archives_once_it_has_claimed(self, replace_etcd):
+        self.begin()
+        for node in self.cluster.nodes:
+            node.kill()
+        before = {it: it.read_bytes() for it in self.archive.objects()}
+        replace_etcd(self.etcd)
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
+        self.deliver([USER])
+        self.assert_refused("candor archive claim", "archive flush")
+        self.assert_refused("candor archive claim", "archive begin", "--anew")
+        self.assertEqual({it: it.read_bytes() for it in self.archive.objects()}, before)
+        self.succeed("archive claim")
+        self.assert_all_is_restored()
+
+    def test_an_empty_one(self):
+        self.assert_archives_once_it_has_claimed(lambda etcd: etcd.wipe())
+
+    def test_one_from_a_snapshot(self):
+        self.assert_archives_once_it_has_claimed(lambda etcd: etcd.restore(etcd.back_up()))
+
+
+class AnotherArchive(OwnerCase):
+    def test_an_older_copy_is_refused_until_it_is_resumed(self):
+        self.begin()
+        self.cluster.stop()
+        older = shutil.copytree(self.archive.path, self.folder / "older")
+        self.cluster.start()
+        self.deliver([USER])
+        self.flush()
+        self.cluster.stop()
+        # The coordinator's record is enough.
+        for node in self.cluster.nodes:
+            (node.data / "known-archive").unlink(missing_ok=True)
+        shutil.rmtree(self.archive.path)
+        older.rename(self.archive.path)
+        self.cluster.start()
+        self.assert_refused("older copy", "archive flush")
+        self.succeed("archive resume")
+        self.assert_all_is_restored()
+
+    def test_none_is_begun_in_a_folder_that_one_node_has_to_itself(self):
+        self.begin()
+        node, bare = self.cluster.nodes[0], self.folder / "bare"
+        bare.mkdir()
+        node.kill()
+        config = node.data.parent / "config.toml"
+        config.write_text(config.read_text().replace(self.archive.url, f"file://{bare}"))
+        node.start()
+        self.cluster.wait_healthy()
+        token = f"Bearer {node.token}"
+        _, answer = node.http("POST", "/v1/archive/begin", token, {"anew": True})
+        self.assertIn(b"the same on every node", answer)
+        self.deliver([USER])
+        self.assert_all_is_restored()
+        self.assertEqual(list(bare.iterdir()), [])
+
+    def test_what_a_clone_with_the_coordinators_files_wrote_is_noticed_and_set_aside(self):
+        self.begin()
+        self.cluster.stop()
+        (self.folder / "clone").mkdir()
+        clone = Cluster(self.folder / "clone", **self.cluster.options)
+        shutil.copytree(self.cluster.dir, clone.dir)
+        self.addCleanup(clone.destroy)
+        clone.start()
+        self.deliver([USER], size=100_000, cluster=clone)
+        self.flush(clone)
+        self.cluster.start()
+        self.deliver([USER])
+        self.assert_refused("candor archive resume", "archive flush")
+        self.assertNotIn(": 0 objects", self.succeed("archive resume"))
+        self.assertEqual(clone.command("archive flush").returncode, 1)
+        self.assert_all_is_restored()
+
+
+class Completeness(OwnerCase):
+    def test_a_quiet_time_is_restored_and_one_in_an_outage_is_not(self):
+        self.begin()
+        expected = self.all_mail()
+        time.sleep(12)
+        quiet = moment()
+        time.sleep(6)
+        self.archive.cut_off()
+        self.deliver([USER])
+        time.sleep(12)
+        in_outage = moment()
+        self.cluster.destroy()
+        self.archive.reconnect()
+        result = self.try_restore("refused", "--archive-key", self.key, "--at", in_outage)
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("complete only up to", result.stderr)
+        self.assertEqual(self.all_mail(self.restore("restored", "--at", quiet)), expected)
+
+    def test_no_user_is_restored_to_a_time_within_a_long_change(self):
+        self.begin(faulty_disks=True)
+        session = self.enterContext(contextlib.closing(self.cluster.living().imap(USER)))
+        session.ok(multiappend("INBOX", [mail.message(f"m{n}", 200) for n in range(2999)]))
+        session.ok("SELECT INBOX")
+        session.ok(f"STORE 1:* +FLAGS.SILENT (\\Deleted {'w' * 3000})")
+        before = moment()
+        for node in self.cluster.nodes:
+            node.fault("slow", delay_ms=800)
+        with ThreadPoolExecutor() as pool:
+            expunge = pool.submit(session.ok, "EXPUNGE")
+            time.sleep(2.5)
+            during = datetime.datetime.now(datetime.UTC).isoformat()
+            self.assertFalse(expunge.done())
+            expunge.result()
+        for node in self.cluster.nodes:
+            node.fault("clear")
+        self.assert_refused("long change", "user restore", USER, "--at", during)
+        self.assertIn("3,000 messages", self.succeed("user restore", USER, "--at", before))
