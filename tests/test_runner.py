@@ -83,7 +83,9 @@ class Planning(unittest.TestCase):
             self.assertIs(classes.class_of(f"test_imap.Case.{method}", MODULE_WITH_A_FAILOVER, None), kind)
 
     def test_a_light_test_that_is_on_record_as_a_flood_is_treated_as_one(self):
-        for usage, kind in ((Usage(9, 9, 9), Kind.LIGHT), (Usage(9, 9, 9000), Kind.DISK), (Usage(9, 90, 9), Kind.CPU)):
+        kinds = {Usage(9, 9, 9): Kind.LIGHT, Usage(9, 9, 9000): Kind.DISK}
+        kinds |= {Usage(9, 9, 900): Kind.UNCLASSED, Usage(9, 90, 9): Kind.UNCLASSED}
+        for usage, kind in kinds.items():
             self.assertIs(classes.class_of("test_imap.Imap.test_it", "", usage), kind)
 
     def test_the_failover_amid_large_messages_runs_alone(self):

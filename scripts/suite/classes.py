@@ -1,4 +1,4 @@
-"""Gives each black-box test its class, from tests/classes.toml."""
+"""Gives each test its class, from tests/classes.toml."""
 
 import re
 import tomllib
@@ -10,9 +10,10 @@ TABLE: dict[str, list[str]] = tomllib.loads((TESTS / "classes.toml").read_text()
 # The first list that has a test decides.
 LISTED = (Kind.ALONE, Kind.TIMED, Kind.DISK, Kind.CPU, Kind.LIGHT)
 SIGNS_OF_TIMING = (".strike(", "FAILOVER_LIMIT_SECONDS")
-# A test that is on record with more than this, on average, floods the machine whatever its list.
-FLOOD_MB_PER_SECOND = 100
-FLOOD_CORES = 4
+# Means over a test's recorded run, which overrule the lists. A cluster under the usual load writes 30 to 100 MB/s.
+MOST_LIGHT_MB_PER_SECOND = 80
+MOST_LIGHT_CORES = 3
+FLOOD_MB_PER_SECOND = 200
 
 
 def matches(name: str, pattern: str) -> bool:
@@ -39,6 +40,10 @@ def class_of(name: str, source: str, recorded: Usage | None) -> Kind:
     if recorded and kind in (Kind.LIGHT, Kind.UNCLASSED):
         if recorded.mb_per_second > FLOOD_MB_PER_SECOND:
             return Kind.DISK
-        if recorded.cores > FLOOD_CORES:
-            return Kind.CPU
+        if recorded.mb_per_second > MOST_LIGHT_MB_PER_SECOND or recorded.cores > MOST_LIGHT_CORES:
+            return Kind.UNCLASSED
     return kind
+
+
+def class_of_binary(name: str) -> Kind:
+    return next((kind for kind in (Kind.SEARCH, Kind.TIMED) if is_listed(name, kind.value)), Kind.CPU)

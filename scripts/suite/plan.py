@@ -13,8 +13,6 @@ from .supervise import IDLE_NICENESS
 TEST_LIMIT_SECONDS = 600
 # Every black-box test waits for the release build, so the other builds give way to it.
 BUILD_NICENESS = 10
-# These read no clock, so they can do with whatever time the tests leave.
-SEARCHES = ("checks/sim", "checks/model")
 CORES_PER_TEST_THREAD = 4
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
@@ -93,13 +91,14 @@ class Plan:
             package, target = Path(message["manifest_path"]).resolve().parent, message["target"]
             folder = package.relative_to(ROOT).as_posix()
             name = f"{folder}:{target['kind'][0]}:{target['name']}"
-            is_search = folder in SEARCHES
+            kind = classes.class_of_binary(name)
+            is_search = kind is Kind.SEARCH
             if not self.wants(name) or (is_search and self.is_quick):
                 continue
             threads = machine.cores() if is_search else max(2, machine.cores() // CORES_PER_TEST_THREAD)
             job = Job(
                 name,
-                Kind.SEARCH if is_search else Kind.CPU,
+                kind,
                 [message["executable"], f"--test-threads={threads}"],
                 cwd=package,
                 env={"CARGO_MANIFEST_DIR": str(package)},
