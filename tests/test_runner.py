@@ -33,8 +33,8 @@ class Case(FaultCase):
 """
 
 
-def job(name, kind, seconds=10, cores=0.5, **options):
-    return Job(name, kind, [], expected=Usage(seconds, seconds * cores, 0), **options)
+def job(name, kind, seconds=10, cores=0.5, mb_per_second=0, **options):
+    return Job(name, kind, [], expected=Usage(seconds, seconds * cores, seconds * mb_per_second), **options)
 
 
 def start_all(schedule, spare_share=1.0):
@@ -70,6 +70,11 @@ class Scheduling(unittest.TestCase):
         for cores, spare_share, count in ((0.1, 0.1, 8), (0.1, 0.9, 48), (2, 0.9, 12)):
             jobs = [job(str(number), Kind.LIGHT, cores=cores) for number in range(99)]
             self.assertEqual(len(start_all(Schedule(jobs, Limits.for_cores(32)), spare_share)), count)
+
+    def test_fewer_writers_start_beside_a_timed_test(self):
+        writers = [job(str(number), Kind.LIGHT, mb_per_second=60) for number in range(99)]
+        for first, count in ((Kind.UNCLASSED, 26), (Kind.TIMED, 11)):
+            self.assertEqual(len(start_all(Schedule([job("first", first), *writers], Limits.for_cores(32)))), count)
 
 
 class Planning(unittest.TestCase):

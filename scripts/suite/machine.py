@@ -1,7 +1,6 @@
 """How much of the machine is free."""
 
 import os
-import statistics
 import time
 from pathlib import Path
 
@@ -13,18 +12,19 @@ def cores() -> int:
 
 
 class Gauge:
-    """A core is spare while it idles or does niced work. Each task that waits for the disk takes one."""
+    """A core is spare while it idles or does niced work.
+
+    Waiting for I/O counts as idling: to Linux, even a node with nothing to do waits so on its io_uring.
+    """
 
     def __init__(self) -> None:
         self.names = {f"cpu{number}" for number in os.sched_getaffinity(0)}
-        self.blocked: list[int] = []
         self.looked_at = time.monotonic()
         self.before = self.read()
 
     def read(self) -> tuple[int, int]:
         """The ticks that our cores have had to spare, and all their ticks."""
         lines = {name: rest for name, *rest in map(str.split, Path("/proc/stat").read_text().splitlines())}
-        self.blocked.append(int(lines["procs_blocked"][0]))
         columns = zip(*(map(int, lines[name][:8]) for name in self.names), strict=True)
         user, nice, system, idle, iowait, *others = map(sum, columns)
         spare = nice + idle + iowait
@@ -32,10 +32,9 @@ class Gauge:
 
     def spare_share(self) -> float | None:
         """Since the last reading. None while the next is not due, since a new job takes time to show."""
-        now = self.read()
         if time.monotonic() - self.looked_at < LOOK_SECONDS:
             return None
+        now = self.read()
         share = (now[0] - self.before[0]) / max(1, now[1] - self.before[1])
-        share -= statistics.fmean(self.blocked) / len(self.names)
-        self.before, self.looked_at, self.blocked = now, time.monotonic(), []
+        self.before, self.looked_at = now, time.monotonic()
         return share

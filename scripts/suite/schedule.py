@@ -16,9 +16,11 @@ IN_BACKGROUND = (Kind.STEP, Kind.SEARCH)
 
 # Up to one test for this many cores always runs, whatever else the machine does.
 CORES_PER_SURE_TEST = 4
-# More start while the cores that they are expected to use fit, and the machine is seen to have time.
+# More start while the cores and writes that they are expected to use fit, and the machine is seen to have time.
 MOST_TESTS_PER_CORE = 1.5
 BOOKED_SHARE = 0.8
+BOOKED_MB_PER_SECOND = 1500
+BOOKED_MB_PER_SECOND_WHEN_TIMED = 600
 SPARE_SHARE = 0.3
 SPARE_SHARE_WHEN_TIMED = 0.45
 # A class has one job at a time for this many cores, at most.
@@ -92,9 +94,11 @@ class Schedule:
         if len(tests) <= self.limits.sure_tests:
             return True
         is_timed = any(test.kind is Kind.TIMED for test in tests)
+        most_mb_per_second = BOOKED_MB_PER_SECOND_WHEN_TIMED if is_timed else BOOKED_MB_PER_SECOND
         return (
             len(tests) <= self.limits.most_tests
             and sum(test.expected.cores for test in tests) <= self.limits.booked_cores
+            and sum(test.expected.mb_per_second for test in tests) <= most_mb_per_second
             and spare_share is not None
             and spare_share > (SPARE_SHARE_WHEN_TIMED if is_timed else SPARE_SHARE)
         )

@@ -9,7 +9,7 @@ from .jobs import TESTS, Usage
 
 RECORDED = TESTS / "times.tsv"
 COLUMNS = ("job", "seconds", "cpu_seconds", "written_mb")
-GUESS = Usage(seconds=20, cpu_seconds=20, written_mb=0)
+GUESS = Usage(seconds=20, cpu_seconds=20, written_mb=600)
 
 
 def read(path: Path) -> dict[str, Usage]:
