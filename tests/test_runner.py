@@ -110,8 +110,8 @@ class Planning(unittest.TestCase):
     def test_every_step_that_another_needs_is_planned(self):
         for plan in (Plan(), Plan(is_quick=True)):
             steps = plan.everything()
-            tests = steps[-1].then("test_imap.Imap.test_it test_sabotage.Sabotaged.test_it")
-            self.assertEqual(len(tests), 1 if plan.is_quick else 2)
+            tests = steps[-1].then(" ".join(f"{path.stem}.Case.test_it" for path in ROOT.glob("tests/test_*.py")))
+            self.assertIn("test_imap.Case.test_it", [test.name for test in tests])
             needed = {need for each in steps + tests for need in each.needs}
             self.assertLessEqual(needed, {step.name for step in steps})
 

@@ -14,6 +14,7 @@ TEST_LIMIT_SECONDS = 600
 # Every black-box test waits for the release build, so the other builds give way to it.
 BUILD_NICENESS = 10
 CORES_PER_TEST_THREAD = 4
+SIGNS_OF_SABOTAGED_BUILD = ("SABOTAGED", "target/sabotaged")
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
 S3_SERVER, TEST_BINARIES = "install-s3-server", "build-tests"
@@ -69,7 +70,7 @@ class Plan:
     def black_box_test(self, name: str, is_built: bool) -> Job:
         source = (TESTS / f"{name.partition('.')[0]}.py").read_text()
         needs = [RELEASE] if self.is_quick else [RELEASE, S3_SERVER]
-        if "sabotage" in source.lower():
+        if any(sign in source for sign in SIGNS_OF_SABOTAGED_BUILD):
             needs.append(SABOTAGED)
         return Job(
             name,
