@@ -18,10 +18,12 @@ two tests that are both. Light tests fill the first two. [tests/README.md](../te
 **What we measured**, on a machine with a load of 45 to 80 from other work:
 
 - 23 black-box tests, most of them the first of a heavy module, took 377 s, 585 CPU-seconds and 19 GB of writes. A cluster under the usual load writes 30 to 100 MB/s.
+- The failover amid large messages took 61 s and wrote 18.6 GB. Its two variants run alone, which costs two minutes.
+- `--quick`, less 41 tests that start no node, had 325 CPU-seconds of work with everything built, and took 137 s with two tests at a time. Its longest job, the tests of `candor-mail`, took 43 s.
 - A seed of the cluster's simulation takes one CPU-second, so its main test alone takes about 1,500.
 - `build-sabotaged` passed `--workspace`, which brought in the fuzzers' features and so changed the dependencies. Without it, it compiles 17 crates, all ours.
 
-**Predicted** for 32 cores from those figures, not measured: the release build until 200 s, stage 1 until 750 s, stage 2 until 860 s, and the end at 950 s.
+**Predicted** for 32 cores from those figures, not measured: the release build until 200 s, stage 1 until 750 s, stage 2 until 860 s, and the end at 980 s.
 What each change gains alone was not measured either.
 
 **Wrong guesses.**

@@ -26,9 +26,9 @@ def write(path: Path, times: dict[str, Usage]) -> None:
 
 
 def expected(name: str, times: dict[str, Usage]) -> Usage:
-    """A test with no record is taken for the mean of its module."""
+    """A test with no record is taken for the median of its module."""
     if name in times:
         return times[name]
     module = name.partition(".")[0] + "."
     others = [astuple(usage) for other, usage in times.items() if other.startswith(module)]
-    return Usage(*map(statistics.fmean, zip(*others, strict=True))) if others else GUESS
+    return Usage(*map(statistics.median, zip(*others, strict=True))) if others else GUESS
