@@ -13,6 +13,7 @@ use candor_tree::{KeyRange, Progress, Tree, TreeError};
 
 use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
 use crate::job::meter::WriteMeter;
+use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::request::receipts;
 use crate::schema::{Highest, keys, records};
@@ -108,6 +109,12 @@ pub(crate) fn bury(
 
 pub(crate) fn holds(pages: &mut dyn ReadPages, tree: Tree) -> Result<bool> {
     Ok(TREE.get(pages, &grave_key(tree))?.is_some())
+}
+
+/// True in doubt, too.
+pub(crate) fn has_graves(pages: &mut dyn ReadPages) -> Result<bool> {
+    let first = unless_damaged(records::keys(pages, TREE, KeyRange::prefix(&[GRAVE]), 1))?;
+    Ok(first.is_none_or(|keys| !keys.is_empty()))
 }
 
 pub(crate) fn former_key(address: &Address) -> Vec<u8> {

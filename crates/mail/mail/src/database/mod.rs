@@ -1,6 +1,7 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod eraser;
 mod export;
 mod invariants;
 mod job;
@@ -146,7 +147,7 @@ impl Database {
         self.replica.wants_ticks()
             || !self.jobs.is_empty()
             || self.late_changes.has_holds()
-            || self.upkeep.wants_tidying
+            || self.upkeep.wants_ticks()
             || self.claims.has_unsaved()
             || !self.quarantine.is_idle()
     }
@@ -159,7 +160,7 @@ impl Database {
         }
         self.served.advance(now.monotonic);
         if matches!(input, Input::Patrol) {
-            self.upkeep.patrol(self.served.elapsed());
+            self.patrol_upkeep();
         }
         self.replica.handle(now.monotonic, input);
         self.follow_role();

@@ -1,11 +1,14 @@
-//! The active's own jobs: freeing space, saving claims of \Recent, and quarantine.
+//! The active's own jobs: freeing and blanking space, saving claims of \Recent, and quarantine.
 
 use std::time::Duration;
 
 use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
+use candor_tree::space::erase::FreeWatcher;
 
+use super::eraser::Eraser;
 use super::{Clock, Database, Output};
+use crate::account::graveyard;
 use crate::folder::recent::Saving;
 use crate::job::Stop;
 use crate::quarantine::{Outcome, Quarantine};
@@ -20,7 +23,9 @@ pub(super) struct Upkeep {
     tidied: Duration,
     /// When the last upload's lease will have run out, in the time served.
     leases_end: Option<Duration>,
+    eraser: Eraser,
     tidy: Option<OwnJob>,
+    erasing: Option<OwnJob>,
     claims: Option<OwnJob>,
     quarantine: Option<OwnJob>,
 }
@@ -43,9 +48,8 @@ impl Upkeep {
         self.leases_end = Some(served + UPLOAD_LEASE + Duration::from_secs(1));
     }
 
-    /// An idle database gets no ticks, so this is left to the patrol.
-    pub fn patrol(&mut self, served: Duration) {
-        self.wants_tidying |= self.leases_end.take_if(|end| *end <= served).is_some();
+    pub fn wants_ticks(&self) -> bool {
+        self.wants_tidying || self.eraser.has_work()
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
@@ -53,7 +57,7 @@ impl Upkeep {
     }
 
     fn jobs(&self) -> impl Iterator<Item = OwnJob> + use<> {
-        [self.tidy, self.claims, self.quarantine]
+        [self.tidy, self.erasing, self.claims, self.quarantine]
             .into_iter()
             .flatten()
     }
@@ -84,6 +88,16 @@ impl Database {
         }
     }
 
+    /// An idle database gets no ticks, so what waits for a time is left to the patrol.
+    pub(super) fn patrol_upkeep(&mut self) {
+        let (upkeep, served) = (&mut self.upkeep, self.served.elapsed());
+        upkeep.wants_tidying |= upkeep.leases_end.take_if(|end| *end <= served).is_some();
+        if self.epoch.is_some() {
+            let committed = self.replica.store().applied().position;
+            upkeep.eraser.begin_round_if_due(served, committed);
+        }
+    }
+
     pub(super) fn tick_upkeep(&mut self, now: Duration) {
         if self.epoch.is_none() {
             return;
@@ -98,6 +112,9 @@ impl Database {
         }
         if self.upkeep.wants_tidying && now >= self.upkeep.tidied + TIDY_EVERY {
             self.start_tidy(now);
+        }
+        if self.upkeep.erasing.is_none() && self.upkeep.eraser.is_step_due(self.served.elapsed()) {
+            self.upkeep.erasing = Some(self.start_own_job());
         }
     }
 
@@ -144,6 +161,9 @@ impl Database {
         let job = if self.upkeep.tidy.is_some_and(|job| job.id == id) {
             self.upkeep.tidy = self.run_tidy(id, now);
             self.upkeep.tidy
+        } else if self.upkeep.erasing.is_some_and(|job| job.id == id) {
+            self.upkeep.erasing = self.run_eraser(id);
+            self.upkeep.erasing
         } else if self.upkeep.claims.is_some_and(|job| job.id == id) {
             self.upkeep.claims = self.save_claims(id);
             self.upkeep.claims
@@ -160,7 +180,17 @@ impl Database {
     fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let time = self.time(now);
         let is_held = |root| self.quarantine.holds_tree(root);
-        let tidied = (self.replica).write(id, |pages| request::tidy(pages, time, &is_held));
+        let tidied = self.replica.write(id, |pages| {
+            let frees_accounts = graveyard::has_graves(pages)?;
+            let mut pages = FreeWatcher::new(pages);
+            let progress = request::tidy(&mut pages, time, &is_held)?;
+            let freed = frees_accounts.then(|| pages.into_freed()).transpose()?;
+            Ok((progress, freed.unwrap_or_default()))
+        });
+        let tidied = tidied.map(|(progress, freed)| {
+            self.upkeep.eraser.blank_soon(freed);
+            progress
+        });
         match tidied {
             Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
             Err(Stop::Interrupted(Interrupt::Wait)) => {}
@@ -176,6 +206,22 @@ impl Database {
             }
         }
         Some(OwnJob::new(id, None))
+    }
+
+    /// `None` if the job has ended.
+    fn run_eraser(&mut self, id: JobId) -> Option<OwnJob> {
+        let (eraser, served) = (&mut self.upkeep.eraser, self.served.elapsed());
+        match eraser.step(&mut self.replica, id, served) {
+            Ok(()) | Err(Stop::Interrupted(Interrupt::Unavailable)) => {}
+            Err(Stop::Interrupted(Interrupt::Wait)) => return Some(OwnJob::new(id, None)),
+            Err(Stop::Interrupted(Interrupt::Damaged(_))) => eraser.pass_over_step(served),
+            Err(stop) => {
+                eraser.pass_over_step(served);
+                let problem = format!("blanking free pages: {stop}");
+                self.outputs.push_back(Output::Broken(problem));
+            }
+        }
+        None
     }
 
     /// Each has its own transaction, so that one mailbox's trouble holds up no other's claim.

@@ -269,7 +269,11 @@ impl Trio {
     }
 
     pub fn tick_active(&mut self) {
-        self.inputs.push_front((self.active_node(), Input::Tick));
+        self.tell_active(Input::Tick);
+    }
+
+    pub fn tell_active(&mut self, input: Input) {
+        self.inputs.push_front((self.active_node(), input));
         self.settle();
     }
 

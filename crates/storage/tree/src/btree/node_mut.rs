@@ -1,7 +1,7 @@
 //! Changing a node, whose layout is in [`super::node`].
 //!
-//! Every byte that changes is logged on every copy. So a removed cell is just left as a hole, and
-//! cells move only when no hole will do.
+//! Every byte that changes is logged on every copy. So a removed cell is left as a hole, and cells
+//! move only when no hole will do. Holes are zeroed, so that nothing deleted can be read from them.
 
 use std::ops::Range;
 
@@ -90,11 +90,12 @@ impl<'p> NodeMut<'p> {
         if indexes.is_empty() {
             return Ok(());
         }
-        let node = self.view()?;
-        let count = node.count();
+        let count = self.view()?.count();
         let mut removed_bytes = 0;
         for index in indexes.clone() {
-            removed_bytes += cell_bytes(node.entry(index)?);
+            let span = self.view()?.cell(index)?.span;
+            removed_bytes += span.len();
+            self.payload[span].fill(0);
         }
         let live_bytes = usize::from(self.header().live_bytes)
             .checked_sub(removed_bytes)
@@ -141,6 +142,9 @@ impl<'p> NodeMut<'p> {
             heap_start -= cell.span.len();
             self.payload.copy_within(cell.span, heap_start);
             self.set_slot(cell.index, heap_start);
+        }
+        if let Some(vacated) = self.payload.get_mut(slots_end..heap_start) {
+            vacated.fill(0);
         }
         Ok(self.start_heap_at(heap_start - length))
     }

@@ -88,6 +88,18 @@ impl Bitmap {
         self.0[bit as usize / 64].get() >> (bit % 64) & 1 == 1
     }
 
+    /// The pages that are free here, and were not in `before`.
+    pub fn freed_since(&self, before: &Self) -> impl Iterator<Item = u32> {
+        let words = self.0.iter().zip(&before.0);
+        (words.map(|(now, then)| now.get() & !then.get()))
+            .zip((0..).step_by(64))
+            .filter(|&(word, _)| word != 0)
+            .flat_map(|(word, base)| {
+                let bits = (0..64).filter(move |bit| word >> bit & 1 == 1);
+                bits.map(move |bit| base + bit)
+            })
+    }
+
     /// Makes free pages allocated, and allocated pages free.
     pub fn flip(&mut self, bits: Range<u32>) {
         for bit in bits {

@@ -4,6 +4,7 @@
 //! last owner left, so the new owner starts with `overwrite`.
 
 mod bitmap;
+pub mod erase;
 mod salvage;
 mod summary;
 

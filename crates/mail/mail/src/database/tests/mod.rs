@@ -1,4 +1,5 @@
 mod busy;
+mod erasing;
 
 use std::time::Duration;
 
