@@ -1,0 +1,94 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Files name paths and
+commits as they were when written. [bugs/](bugs/) has one file for each bug, [changed-tests.md](changed-tests.md) each change to a
+fault test, and [promise-check.md](promise-check.md) the verdicts of the independent checks.
+
+## Storage
+
+| decision | outcome |
+|---|---|
+| [The flush map](flush-map.md) | A full version for each page, in memory, saved as a snapshot and deltas |
+| [Flush order](flush-order.md) | None between pages, and a checksum in each change |
+| [Dirty pages](backlog-instead-of-dirty-pages.md) | A backlog of changes instead |
+| [The log's file](log-ring.md) | One ring |
+| [Log that must stay](log-segments.md) | Copied to immutable segments |
+| [A second log file](a-second-log-file.md) | Rejected: it stopped mail on small disks |
+| [One log a copy, or a disk](log-a-copy-or-a-disk.md) | One a copy |
+| [Bodies twice or once](bodies-twice-or-once.md) | Twice |
+| [Page size](page-size-and-extra-writes.md) | 16 KiB |
+| [What vouches for a record](storage-secret.md) | A keyed tag |
+| [Read-back](read-back.md) | On all three copies |
+| [Finding damage early](finding-damage-early.md) | Read-back, sweeps and a scrubber |
+| [Cached direct I/O](page-cache.md) | Each file is judged as it is opened |
+| [Read errors](read-errors.md) | Never taken for lost bytes |
+| [Full disks](full-disks.md) | A gauge, and a reserve beyond each file's end |
+| [Erasing](erasing.md) | Free pages are blanked through the log, in rounds |
+| [Threads or io_uring](threads-or-io-uring.md) | A ring for plain requests, threads for the rest |
+| [Storms](storms.md) | Readers first, and the rest paced |
+| [Late reads](hedged-reads.md) | A peer is asked too |
+| [The archive's layout](archive.md) | An index for each range of pages, shared between sets |
+
+## Replication
+
+| decision | outcome |
+|---|---|
+| [The failover rule](failover-rule.md) | For each acker, a trusted one of it and the old active, or both |
+| [The coordinator](coordinator.md) | etcd, and a built-in stand-in |
+| [A full coordinator](a-full-coordinator.md) | No worse than a dead one |
+| [A restored coordinator](a-restored-coordinator.md) | How a restore is noticed |
+| [Who is speaking](who-is-speaking.md) | Promises belong to a process, not to a node's id |
+| [Forced activation](forced-activation.md) | A jump in the epoch begins a timeline |
+| [Commits](commits.md) | Groups, and larger batches for the standby |
+| [Reads](lease-or-round-trip.md) | A round trip or a witness, and no lease |
+| [Lost frames](lost-frames.md) | Each message is repeated while its reason lasts |
+| [Moving a copy](moving-a-copy.md) | Seed, read back, then swap |
+| [Placement](placement.md) | 36 partners a node |
+| [Running the planner](running-the-planner.md) | A lease that is renewed only while there is work |
+| [Slow machines](slow-machines.md) | Partners vote, and two votes make a suspect |
+| [TLS between nodes](tls.md) | Dates are ignored |
+| [Name servers and log readers](name-servers-and-log-readers.md) | Nothing waits for either |
+| [What no design keeps](what-no-design-keeps.md) | The arguments behind the fault model |
+
+## Mail
+
+| decision | outcome |
+|---|---|
+| [Mail on pages](mail-on-pages.md) | A tree for each account |
+| [Packing bodies](packing-bodies.md) | Base64 is undone, then zstd at level 1 |
+| [Several recipients](one-body-for-several.md) | A body for each |
+| [Quarantine](quarantine.md) | The trees are walked when a page is lost |
+| [Late changes](late-changes.md) | They name a commit position, and are confirmed if the mailbox has changed |
+| [Folder names](folder-names.md) | Large renames and deletions are never seen half done |
+| [Large folders](large-folders.md) | SELECT ships the UIDs |
+| [\Recent and QRESYNC](recent-and-resync.md) | How both outlast a failover |
+| [Batches and slow readers](batches-and-slow-readers.md) | MULTIAPPEND is spooled in an upload |
+| [IDLE](idle.md) | Leave an interest, get a hint, read |
+| [Searches](pacing-searches.md) | Long ones take turns |
+| [Sieve](where-sieve-runs.md) | Runs on the LMTP node |
+| [Transfers](mailbox-transfer.md) | A folder is closed while it is filled |
+| [Logins](logins.md) | A pool, a cache and a throttle |
+| [One hash for the cluster](one-hash-for-the-cluster.md) | Two keepers for each |
+| [LDAP, tokens and Postfix](other-ways-to-log-in.md) | An outage is "try again" |
+
+## Load and cost
+
+| decision | outcome |
+|---|---|
+| [Overload](overload.md) | "Try again" is said early |
+| [Fair shares](fair-shares.md) | A rate for each account |
+| [Threads](one-thread-has-the-floor.md) | One has the floor |
+| [A node's copies](taking-turns.md) | They take turns |
+| [The cost of a command](cost-of-a-command.md) | One call and one write |
+| [The first version](first-version.md), [the baseline](baseline.md) | Where speed began |
+| [A fair comparison](fair-comparison.md) | What was changed in the benchmark, and why |
+| [Past runs](past-runs.md) | What the safety fixes cost |
+
+## Checking
+
+| decision | outcome |
+|---|---|
+| [The fault suite](fault-suite.md) | Searches that fail in different ways |
+| [The model](model.md) | It runs the product's own rules |
+| [Mail's pages in the simulator](checking-mail-pages.md) | Checked after every 16th record |
+| [Below io_uring](below-io-uring.md) | Loop devices on a disk that lies |
