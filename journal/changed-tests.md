@@ -186,3 +186,10 @@ These four mends were made by the one who checked. A third person has since chec
 | `the_files_that_a_move_left_under_the_mount_point…` no longer sleeps, and adds a node that sees the copy first. `a_node_that_knows_no_archive_takes_none…` also refuses a time 8 ms off | The archive is now told by a file in it, and by the very same time. Checked by another: both are stricter |
 | `a_folder_does_not_get_back_a_use_that_another_has_now` gives the folder two uses | Checked by another: stricter. Both old outcomes remain, and a partial overlap is added |
 | `mail_that_left_out_copies_took_after_a_restore…` shares its steps with a new test, and saves a backup of etcd among them. `a_forcing_of_a_copy_that_the_last_left_out…` has two more cases | The same faults and assertions. Checked by another: both are as strict |
+
+## Since 633bdd2
+
+| change | why, and how strict |
+|---|---|
+| `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `…_if_its_image_of_a_lost_page_was_given_up` take the first seed in which the dead copy has kept the page's log, not seed 0 | They demand that the page comes back from that log, which the set-up kept only by luck: at 633bdd2 one or both failed on 4 of 8 other seeds. In 20 runs they failed exactly when no segment held the record. The choice is made before the steps under test, which are the same |
+| `two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move` is now `…_wait_beside_…`, and scripted | It was one random seed that was expected to fail, and any change in the size of a record gave it another schedule. The wait is right, and is in the fault model, so the test now demands it |

@@ -82,11 +82,26 @@ fn deleting_a_copy_before_the_others_have_read_their_pages_loses_one() {
     assert_caught(Sabotage::DeleteLastSource, "last source deleted");
 }
 
-// Known issue, expected to fail: two empty copies look like two disks that are not mounted.
+/// The restored record cannot tell which copies had the newest mail, and they may not be mounted.
 #[test]
-#[should_panic(expected = "NewFolders")]
-fn two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move() {
-    if let Err(failure) = MOVING.run(29_001_801) {
-        panic!("{failure}");
+fn two_whole_copies_wait_beside_two_empty_ones_after_a_restore_in_a_move() {
+    let (new, second) = (candor_replica::NodeId(3), Duration::from_secs(1));
+    for seed in 0..4 {
+        let mut cluster = Cluster::calm_with_spare_nodes(seed);
+        let active = cluster.active().unwrap();
+        let mut passives = NODES.into_iter().filter(|&it| it != active);
+        let (leaving, acker) = (passives.next().unwrap(), passives.next().unwrap());
+        cluster.begin_move(leaving, new);
+        assert!(cluster.run_until(30 * second, |it| it.assignment().closing.is_some()));
+        cluster.back_up_coordinator();
+        assert!(cluster.run_until(30 * second, |it| it.assignment().closing.is_none()));
+        let all = [active, leaving, acker, new];
+        all.into_iter().for_each(|node| cluster.kill(node));
+        cluster.wipe_disk(acker);
+        cluster.wipe_disk(new);
+        cluster.restore_coordinator_visibly();
+        all.into_iter().for_each(|node| cluster.start(node));
+        assert!(!cluster.run_until(30 * second, |it| it.active().is_some()));
+        assert!(cluster.has_files(active));
     }
 }

@@ -280,6 +280,24 @@ fn force_without_a_page(
     page
 }
 
+/// The first seed in which the dead copy had not let the page's log go before it began to keep log.
+fn force_with_the_page_in_the_log(is_rewritten: bool) -> (Cluster, [NodeId; 3], PageId) {
+    let attempt = |seed| {
+        let (mut cluster, nodes @ [dead, _, stale]) = start(seed);
+        let page = force_without_a_page(&mut cluster, nodes, is_rewritten);
+        let version = cluster.replica(stale).store().version(page).position;
+        let database = cluster.file(FileKind::Log).database;
+        let kept = candor_disk::Disk::segments(cluster.disk(dead), database).unwrap();
+        let is_kept = kept
+            .iter()
+            .any(|it| (it.start..it.end).contains(&version.0));
+        is_kept.then_some((cluster, nodes, page))
+    };
+    (0..SEEDS)
+        .find_map(attempt)
+        .expect("no seed keeps that log")
+}
+
 fn return_with_the_last_good_page(cluster: &mut Cluster, nodes @ [dead, _, stale]: [NodeId; 3]) {
     let page = force_without_a_page(cluster, nodes, false);
     let is_repaired = |it: &Cluster| !it.replica(stale).store().pending().contains(page.0);
@@ -302,8 +320,7 @@ fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
 
 #[test]
 fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
-    let (mut cluster, nodes @ [dead, _, stale]) = start(0);
-    let page = force_without_a_page(&mut cluster, nodes, false);
+    let (mut cluster, [dead, _, stale], page) = force_with_the_page_in_the_log(false);
     let (disk, pages) = (cluster.disk(dead), cluster.file(FileKind::Pages));
     disk.flip_bit_at(pages, page.offset() + 100).unwrap();
     cluster.set_load(false);
@@ -315,8 +332,7 @@ fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
 
 #[test]
 fn a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up() {
-    let (mut cluster, nodes @ [dead, _, stale]) = start(0);
-    let page = force_without_a_page(&mut cluster, nodes, true);
+    let (mut cluster, [dead, _, stale], page) = force_with_the_page_in_the_log(true);
     cluster.set_load(false);
     cluster.start(dead);
     assert_set_aside_without(&mut cluster, [dead, stale], page, 120);

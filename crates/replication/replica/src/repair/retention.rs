@@ -135,6 +135,7 @@ impl Retention {
     }
 
     fn give_up_log(&mut self, cx: &mut Context) {
+        self.status.alarm.get_or_insert(KeptLogAlarm::OutOfRoom);
         if !std::mem::replace(&mut self.has_given_up_log, true) {
             cx.notice(Notice::KeptLog(KeptLogAlarm::OutOfRoom));
         }
