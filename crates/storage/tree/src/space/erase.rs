@@ -104,4 +104,8 @@ impl WritePages for FreeWatcher<'_> {
     fn growth_limit(&self) -> Option<u64> {
         self.pages.growth_limit()
     }
+
+    fn is_pending(&self, page: PageId) -> bool {
+        self.pages.is_pending(page)
+    }
 }
