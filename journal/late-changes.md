@@ -46,3 +46,17 @@ So STORE, EXPUNGE and MOVE are sent back at once. The rarer changes wait for the
 `OK` comes later. The two were racing then.
 A sender that falls silent while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
 client [asks whether it is still there](bugs/clients-that-left-behind-a-partition.md) only once a change has waited for 2 s. A late APPEND or CREATE may still add something.
+
+## From 2 s to 0.1 s
+
+A client that left unseen within 2 s could still destroy what was saved after it had left (`test_commands_whose_clients_left_unseen_within_a_second_destroy_nothing`).
+
+| option | why not |
+|---|---|
+| Probe before every sending | A round trip to the client, and its delayed acknowledgement, for each STORE. It still misses a command that the network itself held back |
+| Probe after each `Overtaken` | The same for racing clients, with the mailbox held meanwhile. It misses a first sending that waited in a paused node |
+| Lower the 2 s since the command began | A pipeline from a distant client would be probed at every command |
+| **Probe once the client's kernel has been silent for 0.1 s** | Chosen. Acknowledgements of earlier responses count, so a live pipeline pays nothing |
+
+None of the others was built. The position that a change names is now at most 0.1 s later than a sign of life. The `\Seen` of a FETCH and ManageSieve's changes go by the same rule.
+So does deleting an account, which goes on only just after each answer to a TCP keepalive. Other edits of an account keep their 2 s: hashing a password alone can take 0.1 s, and would cost a second each time.

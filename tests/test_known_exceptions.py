@@ -5,11 +5,9 @@ import socket
 import unittest
 
 import test_behind_long_changes
-import test_sieve
 from harness import mail
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.clock import HOUR, Clock
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
 from harness.imap import ImapError
@@ -145,50 +143,6 @@ class BehindALongChange(ClusterCase):
     @unittest.expectedFailure
     def test_a_message_for_several_accounts_waits_for_a_long_change(self):
         self.assertEqual(self.codes, [250, 250])
-
-
-class PutOffRedirect(test_sieve.SieveCase):
-    def setUp(self):
-        super().setUp()
-        self.start_with(1, has_relay=True)
-        clock = Clock(self.folder)
-        self.node.entry["command"] = clock.prefix + self.node.entry["command"]
-        self.node.kill()
-        self.node.start()
-        self.cluster.wait_healthy()
-        ManageSieve(self.node, USER).install('redirect "far@away.test";')
-        for hours, self.relay.mood in ((0, "450"), (5, "450"), (6, "250")):
-            clock.jump_wall(hours * HOUR)
-            if self.codes(PRECIOUS) == [250]:
-                break
-        self.relay.mood = "250"
-
-    # Known issue: Candor has no queue for outgoing mail.
-    @unittest.expectedFailure
-    def test_a_redirect_that_is_put_off_for_five_hours_is_sent_in_the_end(self):
-        self.assertTrue(self.relay.taken)
-
-
-class WrongClock(test_sieve.SieveCase):
-    def setUp(self):
-        super().setUp()
-        self.start_with(1, has_relay=True)
-        clock, wrong = Clock(self.folder), self.nodes[1]
-        wrong.entry["command"] = clock.prefix + wrong.entry["command"]
-        wrong.kill()
-        wrong.start()
-        self.cluster.wait_healthy()
-        clock.jump_wall(5 * HOUR)
-        ManageSieve(self.node, USER).install('redirect "far@away.test";')
-        self.relay.mood = "450"
-        self.assertEqual(self.codes(PRECIOUS), [451])
-        self.node = wrong
-        self.second = self.codes(PRECIOUS)
-
-    # Known issue: the notes of what was sent are dated by the node that takes the message.
-    @unittest.expectedFailure
-    def test_a_wrong_clock_gives_up_no_redirect(self):
-        self.assertEqual(self.second, [451])
 
 
 class HalfClosedScript(ClusterCase):

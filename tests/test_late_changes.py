@@ -339,6 +339,19 @@ class PausedNode(ClusterCase):
         self.assertEqual(owner.status("Work")["MESSAGES"], 1)
         self.assertNotIn("\\Seen", owner.ok("FETCH 1 FLAGS").fetched()[-1]["FLAGS"])
 
+    def test_an_operator_who_left_unseen_within_a_second_deletes_no_account(self):
+        active, sender = self.active_and_passive()
+        owner = active.imap(USER)
+        time.sleep(2.5)
+        admin = connect(sender.entry["admin"], 10)
+        sender.pause()
+        admin.sendall(f"DELETE /v1/users/{USER} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {sender.token}\r\n\r\n".encode())
+        self.leave_unseen(sender, admin)
+        owner.ok("APPEND INBOX", mail.message("saved"))
+        sender.resume()
+        time.sleep(4)
+        self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)
+
     def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
         # A node that is slow to get its links back asks for its client anyway, so there are several tries.
         self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))

@@ -14,7 +14,6 @@ from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.clock import HOUR, Clock
 from harness.cluster import PASSWORD, address
 from harness.dovecot import Dovecot
 from harness.lmtp import LmtpError, stuffed
@@ -201,16 +200,21 @@ class Sending(SieveCase):
         ManageSieve(self.node, USER).install('redirect "far@away.test";')
         message = numbered(1, 2_000_000)
         for relay.mood in ("down", "450"):
-            self.assertEqual(self.codes(message), [451])
+            self.assertEqual(self.codes(message), [250])
         relay.mood = "250"
+        wait_until(lambda: relay.taken, "the redirect")
+        # Its note is saved just after the relay has it.
+        time.sleep(1)
         self.assertEqual(self.codes(message) + self.codes(message), [250, 250])
         [(sender, recipient, text)] = relay.taken
         self.assertEqual((sender, recipient), ("sender@client.test", "far@away.test"))
         self.assertTrue(text.startswith(b"Delivered-To") and mail.without_trace(text) == message)
 
         relay.taken.clear()
-        for relay.mood, code in (("mute", 451), ("250", 250)):
-            self.assertEqual(self.codes(numbered(2)), [code])
+        relay.mood = "mute"
+        self.assertEqual(self.codes(numbered(2)), [250])
+        relay.mood = "250"
+        wait_until(lambda: len(relay.taken) > 1, "the repeat")
         self.assertEqual([text.startswith(REPEAT) for *_, text in relay.taken], [False, True])
         self.assertEqual(filed(imap), [])
 
@@ -268,20 +272,6 @@ class Sending(SieveCase):
             self.assertEqual(self.codes(fields.encode() + numbered(number)), [250])
         self.assertEqual(len(self.relay.taken), 2)
         self.assertEqual(filed(self.node.imap(USER)), [("INBOX", it, "") for it in "234"])
-
-    def test_mail_is_kept_once_its_redirect_has_been_put_off_for_hours(self):
-        self.start_with(1, has_relay=True)
-        clock = Clock(self.folder)
-        self.node.entry["command"] = clock.prefix + self.node.entry["command"]
-        self.node.kill()
-        self.node.start()
-        self.cluster.wait_healthy()
-        ManageSieve(self.node, USER).install('require "copy"; redirect :copy "far@lapsed.test";')
-        message = numbered(1)
-        for hours, self.relay.mood, code in ((0, "450", 451), (3, "450", 451), (5, "down", 451), (5, "450", 250)):
-            clock.jump_wall(hours * HOUR)
-            self.assertEqual(self.codes(message), [code], hours)
-        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", "1", "")])
 
 
 class Managing(SieveCase):

@@ -13,3 +13,6 @@
 
 **Still open.** A crowded node asks for the pass under the shorter name, so it refuses `ann+team@` while `ann@` floods. A pass under the whole address would give a flood a new share with each detail,
 and looking up first would make calls for mail that is refused: `a_recipient_is_admitted_though_its_namesake_is_not`.
+
+**Fixed later.** If the shorter name is refused, the look-up alone gets a pass under the whole address. An account that it finds is admitted under its own name, and a detail is refused.
+So a flood with ever new details costs look-ups that are themselves admitted, and gets no share for its mail.

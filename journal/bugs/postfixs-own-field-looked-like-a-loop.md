@@ -20,3 +20,5 @@ That was reasoned, and not run with Postfix. `mail_is_not_redirected_to_an_alias
 
 **Open, and new with that second fix.** Found by its tester, in session 4. A loop fails the whole script, so a team address that redirects to all members passes a member's own forwarded mail to none, and keeps it.
 Before, a ring's mail was bounced, which is worse, so the fix stays. Dropping only that redirect was not tried, for lack of time. `a_redirect_that_would_bounce_cancels_no_other` is expected to fail.
+
+**Fixed later.** Only the redirect that loops is left out, and the message is kept beside whatever else the script does. The same holds for the second redirect of a message that was passed on too often.

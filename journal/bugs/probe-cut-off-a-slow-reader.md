@@ -15,3 +15,5 @@ The probe still needs its answer within 5 s, so a line with a longer queue than 
 Expected to fail: `a_command_is_run_though_its_clients_line_queues_for_six_seconds`.
 
 **Tests.** `test_a_command_behind_a_download_that_stalls_is_run`, `a_probe_leaves_the_bound_on_what_the_kernel_keeps`.
+
+**Fixed later.** A probe has 30 s, and up to 60 s of probing do not count against a call's time. Probing only before the call would not do: a failover can make one due in the middle.

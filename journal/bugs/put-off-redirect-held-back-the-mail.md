@@ -9,3 +9,5 @@
 no verdict on the address. An address that fails no longer keeps the script's other redirects from being sent.
 
 **Cost.** Each such message is four hours late. One more change for each try, and a new step in the link's frames. Notes keep their format.
+
+**Replaced later** by [an outbox](../redirect-outbox.md), and that test by `test_outbox`.

@@ -17,3 +17,5 @@ A word labelled `us-ascii` is read as UTF-8 if it is valid as that. A search als
 and `a_name_is_found_in_an_encoded_word_with_a_bare_comma`. The tester's script now gets Dovecot's answer in all of its 17 cases.
 
 `korean_in_iso_2022_jp_2_is_decoded` is expected to fail. UTF-8 that is labelled as one of the newly known charsets was found before, and is now read by its label.
+
+**Later** [the rest of ISO-2022-JP-2 was decoded](search-trusted-a-cut-envelope.md), and that test passes.

@@ -1,4 +1,4 @@
-# A node's wrong wall clock decides about Sieve's mail (open)
+# A node's wrong wall clock decided about Sieve's mail
 
 **What breaks.** With one node's clock 5 hours off, a redirect that the relay puts off twice within a second is given up, and the message is kept in INBOX. With 25 hours, a vacation
 response goes twice. With 8 days, a repeated redirect goes unmarked. **Found by** the tester of clients and connectors, in session 4.
@@ -21,4 +21,4 @@ So it only moves the fault, and sends mail twice unmarked where today it is mark
 **What a fix needs.** These notes must last for days, across failovers and restarts. The database's own monotonic time [counts only within an epoch](wall-clock-aged-uploads.md).
 A clock that lasts, or notes that several clocks date, is a new format. Neither was built.
 
-**Test.** `test_a_wrong_clock_gives_up_no_redirect` is expected to fail.
+**Fixed later** by [a time that two nodes agree on](../agreed-time.md), with no new format. Tests: `test_a_wrong_clock_gives_up_no_redirect`, `test_a_wrong_clock_repeats_no_response_and_no_redirect`.

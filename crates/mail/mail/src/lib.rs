@@ -12,6 +12,7 @@ mod job;
 mod long_change;
 mod message;
 mod offline;
+mod outbox;
 mod quarantine;
 mod request;
 mod schema;

@@ -42,6 +42,11 @@ pub trait MailService: Clone + Send + Sync + 'static {
         }
     }
 
+    /// The time, unless no two clocks agree on it. The default suits a service with one clock.
+    fn unix_seconds(&self) -> impl Future<Output = Option<u64>> + Send {
+        async { u64::try_from(jiff::Timestamp::now().as_second()).ok() }
+    }
+
     /// One whose [`Self::call`] waits behind others' long changes only while `patience` lasts.
     fn with_patience(&self, _patience: Patience) -> Self {
         self.clone()

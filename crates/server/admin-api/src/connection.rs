@@ -22,6 +22,8 @@ use tokio::time::Sleep;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// What a client has sent behind a request that took this long is too old to be run.
 const SLOW_REQUEST: Duration = Duration::from_secs(2);
+/// After this silence, deleting an account waits until the kernel has heard from the client again.
+const MAX_SILENCE_TO_DELETE: Duration = Duration::from_millis(100);
 /// HTTP has no way to ask whether a client is still there, so the kernel does.
 const CLOSE_WATCH: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(1))
@@ -45,12 +47,16 @@ pub async fn serve(
             // It fails only for a connection that has ended.
             _ = socket.set_tcp_keepalive(&CLOSE_WATCH);
         }
+        let max_silence = match deletes_an_account(&request) {
+            true => MAX_SILENCE_TO_DELETE,
+            false => SLOW_REQUEST,
+        };
         let (began, response) = (Instant::now(), router.call(request));
         let (socket, host) = (socket.clone(), host.clone());
         let is_heard = move || {
             !is_watched
                 || candor_cluster::silence_of(&*socket).unwrap_or_default()
-                    < SLOW_REQUEST.min(host.surely_awake())
+                    < max_silence.min(host.surely_awake())
         };
         async move {
             let Ok(mut response) = only_while(is_heard, response).await?;
@@ -87,6 +93,11 @@ async fn only_while<T>(
         work.as_mut().poll(context).map(Ok)
     })
     .await
+}
+
+fn deletes_an_account<B>(request: &Request<B>) -> bool {
+    let rest = request.uri().path().strip_prefix("/v1/users/");
+    request.method() == Method::DELETE && rest.is_some_and(|it| !it.contains('/'))
 }
 
 /// Transfers and restores are long, and must outlast a few lost packets.

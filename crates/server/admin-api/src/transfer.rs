@@ -54,6 +54,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Content { .. }
                 | Query::Quarantined
                 | Query::Scripts
+                | Query::Outbox { .. }
                 | Query::Salvage(_)
         ) | Operation::Change(
             Change::Transfer { .. }
@@ -62,6 +63,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Change::Unsubscribe { .. }
                 | Change::SetUses { .. }
                 | Change::GiveUp { .. }
+                | Change::GiveUpRedirect { .. }
         )
     )
 }

@@ -19,6 +19,7 @@ use crate::wire::{Question, Response};
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// A node that has just found its peers should not be without the time for long.
 const ASK_AT_FIRST_EVERY: Duration = Duration::from_millis(100);
+const FIRST_READINGS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_OTHER_CLOCKS: usize = 4;
 
 /// For dating the log.
@@ -107,6 +108,18 @@ impl Host {
     pub fn agreed_unix_seconds(&self) -> Option<u64> {
         let agreed = self.0.clocks.coarse.read().agreed(UnixMs::now())?;
         Some(agreed.0 / 1000)
+    }
+
+    /// The same, for a caller that may come just after the node has started. The wait is short.
+    pub async fn await_agreed_unix_seconds(&self) -> Option<u64> {
+        let began = Instant::now();
+        while self.0.clocks.coarse.read().by_node.len() < 2
+            && self.agreed_unix_seconds().is_none()
+            && began.elapsed() < FIRST_READINGS_TIMEOUT
+        {
+            tokio::time::sleep(ASK_AT_FIRST_EVERY).await;
+        }
+        self.agreed_unix_seconds()
     }
 
     /// The next few nodes by number that are up, so that each node is asked by as few.

@@ -312,6 +312,9 @@ impl HostedCopy {
             open.alarm = Some(alarm);
             self.alarm_set.notify_one();
         }
+        if open.database.next_redirect_unix_seconds().is_some() {
+            host.0.redirect_waits.notify_one();
+        }
         if open.database.replica().is_far_behind() {
             host.0.disk.hurry(Backlog::Lag);
         }

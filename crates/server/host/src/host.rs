@@ -107,6 +107,7 @@ pub(crate) struct Shared {
     pub admission: Arc<SharedAdmission>,
     pub clocks: Clocks,
     pub space_is_due: Notify,
+    pub redirect_waits: Notify,
     pub recorder: Recorder,
     pub archive: std::sync::OnceLock<crate::archive::Archive>,
     pub set_aside: SetAside,
@@ -157,6 +158,7 @@ impl Host {
             admission: SharedAdmission::start(),
             clocks: Clocks::default(),
             space_is_due: Notify::new(),
+            redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             archive: Default::default(),
             set_aside: SetAside::new(&settings.data_folder),
@@ -390,9 +392,11 @@ impl Host {
     pub(crate) fn now(&self) -> Clock {
         Clock {
             monotonic: self.0.started.elapsed(),
-            unix_seconds: SystemTime::UNIX_EPOCH
-                .elapsed()
-                .map_or(0, |since| since.as_secs()),
+            // It only seeds numbers, which cannot wait for clocks to agree.
+            unix_seconds: self.agreed_unix_seconds().unwrap_or_else(|| {
+                let since = SystemTime::UNIX_EPOCH.elapsed();
+                since.map_or(0, |it| it.as_secs())
+            }),
         }
     }
 }

@@ -17,6 +17,7 @@ mod lifecycle;
 mod members;
 mod moving;
 mod notice_log;
+mod outboxes;
 mod peers;
 mod placements;
 mod push;

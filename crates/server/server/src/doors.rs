@@ -151,6 +151,10 @@ impl Doors {
             })
         }));
 
+        tokio::spawn(candor_service::send_due_redirects(
+            service.clone(),
+            self.filter.clone(),
+        ));
         let turns = self.filter.turns.clone();
         let settings = Arc::new(lmtp::Settings {
             hostname: rustix::system::uname().nodename().to_string_lossy().into(),

@@ -1,6 +1,7 @@
 //! The host, as sessions know it.
 
 mod floor;
+mod outboxes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
 use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
 
 pub use floor::Floor;
+pub use outboxes::send_due_redirects;
 
 #[derive(Clone)]
 pub struct HostService {
@@ -81,6 +83,10 @@ impl MailService for HostService {
         let _busy = self.floor.busy();
         self.check_master().await?;
         self.host.call_for(request, HostCaller(caller)).await
+    }
+
+    async fn unix_seconds(&self) -> Option<u64> {
+        self.host.await_agreed_unix_seconds().await
     }
 
     fn with_patience(&self, patience: Patience) -> Self {

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use candor_admin_api::quarantine::{AWAITS_SOURCES, once_sources_answer};
 use candor_admin_api::status::ClusterStatus;
 use candor_admin_api::users::User;
-use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, Uid};
+use candor_mail::{Address, Answer, Change, Operation, Query, Redirect, Refusal, Uid};
 use candor_process::say;
 use candor_protocol::MailService;
 
@@ -48,7 +48,11 @@ pub async fn run(
         };
         say(format_args!("GIVEN UP: {name}"));
     }
-    let messages = count(lost.len() as u64, "message");
+    let redirects = match unasked.is_empty() {
+        true => give_up_redirects(&remote, address).await?,
+        false => 0,
+    };
+    let messages = count(lost.len() as u64 + redirects, "message");
     for _ in 0..LOOKS {
         let answer = remote.ask(address, Operation::Query(Query::Quarantined));
         if answer.await == Ok(Answer::Quarantined(false)) {
@@ -60,4 +64,27 @@ pub async fn run(
     bail!(
         "gave up {messages}, but the mailbox is still read-only. Run this once more. {START_AFRESH}"
     )
+}
+
+/// Those in the outbox that need a lost page. Returns how many there were.
+async fn give_up_redirects(remote: &impl MailService, address: &Address) -> anyhow::Result<u64> {
+    let listing = remote.ask(address, Operation::Query(Query::Outbox { only: None }));
+    let Answer::Redirects(redirects) =
+        listing.await.context("cannot list the outbox; try again")?
+    else {
+        bail!("the node's answer makes no sense");
+    };
+    let mut given_up = 0;
+    for Redirect { id, sender, to, .. } in redirects {
+        let name = format!("the redirect to {to:?} of a message from {sender:?}");
+        let change = Operation::Change(Change::GiveUpRedirect { id });
+        match once_sources_answer(|| remote.ask(address, change.clone())).await {
+            // It is whole.
+            Err(Refusal::Invalid(_)) => continue,
+            answer => answer.with_context(|| format!("cannot give up {name}; try again"))?,
+        };
+        say(format_args!("GIVEN UP: {name}"));
+        given_up += 1;
+    }
+    Ok(given_up)
 }

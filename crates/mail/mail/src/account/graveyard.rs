@@ -5,6 +5,7 @@
 //! 0              the highest FolderId that any of them had, any that `former` does not know, and a timeline
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
+//! 21 and 22      see `outbox::schedule`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

@@ -11,7 +11,7 @@ use crate::{Address, FolderId, INBOX, Refusal, Uid, Uses};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Mailbox<'a> {
-    address: &'a Address,
+    pub address: &'a Address,
     pub quota_bytes: Option<u64>,
     pub inbox: FolderId,
     /// Absent until the first change. Until then the mailbox is just an empty INBOX.

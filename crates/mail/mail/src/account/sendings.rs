@@ -67,27 +67,6 @@ impl Mailbox<'_> {
                 };
                 return add(pages, tree, id, &note, unix_seconds);
             }
-            (
-                SendingStep::PutOff {
-                    unix_seconds,
-                    kept_seconds,
-                    patience_seconds,
-                },
-                first,
-            ) => {
-                let note = Note {
-                    until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
-                    cause: None,
-                };
-                let Some(first) = first.filter(|it| it.until_unix_seconds > unix_seconds) else {
-                    return add(pages, tree, id, &note, unix_seconds);
-                };
-                if (note.until_unix_seconds).saturating_sub(first.until_unix_seconds)
-                    >= patience_seconds
-                {
-                    return Ok(Answer::Sending(Sending::Overdue));
-                }
-            }
             (SendingStep::Finish, Some(note)) => records::put(
                 pages,
                 tree,

@@ -73,13 +73,6 @@ pub enum SendingStep {
     Finish,
     /// `Done`. The relay has certainly not taken it.
     Withdraw,
-    /// `Sending` or `Done`. Under an id of its own, it notes when the relay first put a sending off.
-    PutOff {
-        unix_seconds: u64,
-        /// The same each time.
-        kept_seconds: u64,
-        patience_seconds: u64,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +82,4 @@ pub enum Sending {
     InDoubt,
     /// It has been sent, or is another message's to send.
     Needless,
-    /// It was first put off longer ago than its patience.
-    Overdue,
 }

@@ -81,6 +81,8 @@ pub enum Answer {
     Script(Result<Bytes, ScriptRefusal>),
     Sending(Sending),
     Revival(Revival),
+    Redirects(Vec<Redirect>),
+    DueRedirects(Vec<DueRedirect>),
 }
 
 /// What has become of an account that existed at some time.

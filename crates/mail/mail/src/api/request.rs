@@ -112,6 +112,15 @@ pub enum Query {
     Salvage(Salvaging),
     /// `Account`, with the incarnation of the timeline in which it was created.
     FirstIncarnation,
+    /// `DueRedirects`: the database's next few that are due by then, in order. None means the end.
+    DueRedirects {
+        unix_seconds: u64,
+        after: Option<DueRedirect>,
+    },
+    /// `Redirects`: those in the account's outbox, or only this one.
+    Outbox { only: Option<SendingId> },
+    /// Like `Content`, of a message in the outbox.
+    OutboxContent { id: SendingId, offset: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,9 +191,10 @@ pub enum Change {
     SetUses { name: String, uses: Uses },
     /// Each step names its answer.
     Transfer { transfer: TransferId, step: Step },
-    /// `Done`. The message goes to all the folders, each named once, or to none.
+    /// `Done`. The message goes to all the folders, each named once, and to the outbox, or nowhere.
     File {
         filings: Vec<Filing>,
+        redirects: Vec<Redirect>,
         message: NewMessage,
     },
     /// `Script`, with no bytes.
@@ -204,6 +214,10 @@ pub enum Change {
     /// `Done`. The same for all the accounts that a lost page of the directory lists, as a report
     /// names it. Refused unless the page is still damaged.
     GiveUpAccounts { page: PageId, from: String },
+    /// `Done`. The same for a message in the outbox.
+    GiveUpRedirect { id: SendingId },
+    /// `Done`.
+    EditOutbox { id: SendingId, step: OutboxStep },
 }
 
 impl Change {
@@ -230,12 +244,14 @@ impl Change {
             Self::Copy { remove, .. } => *remove,
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
-            // Nothing is saved under a lost page.
+            // Nothing is saved under a lost page. A redirect's id names its message.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
             | Self::ConfirmAccounts
             | Self::GiveUpAccounts { .. }
+            | Self::GiveUpRedirect { .. }
+            | Self::EditOutbox { .. }
             | Self::ReviveAccount { .. }
             | Self::CreateFolder { .. }
             | Self::Upload { .. }

@@ -160,7 +160,7 @@ impl Database {
         let is_quarantined = self.quarantine.holds(&call.request.account)
             && !matches!(
                 call.request.operation,
-                Operation::Change(Change::GiveUp { .. })
+                Operation::Change(Change::GiveUp { .. } | Change::GiveUpRedirect { .. })
             );
         let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
@@ -194,9 +194,9 @@ impl Database {
                 let turn = self.late_changes.turn(call, change);
                 let mut released = Vec::new();
                 let without_source = match change {
-                    Change::GiveUp { .. } | Change::GiveUpAccounts { .. } => {
-                        replica.pages_without_source()
-                    }
+                    Change::GiveUp { .. }
+                    | Change::GiveUpRedirect { .. }
+                    | Change::GiveUpAccounts { .. } => replica.pages_without_source(),
                     _ => BTreeSet::new(),
                 };
                 let next = replica.write(id, |pages| {

@@ -11,9 +11,12 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
         }
         Change::EditScripts(crate::ScriptEdit::Put { source, .. }) => source.len(),
-        Change::Append { message, .. } | Change::File { message, .. } => {
-            message.last_piece.len() + message.structure.len()
-        }
+        Change::Append { message, .. }
+        | Change::File { message, .. }
+        | Change::EditOutbox {
+            step: crate::OutboxStep::Return { notice: message },
+            ..
+        } => message.last_piece.len() + message.structure.len(),
         Change::Transfer { step, .. } => step.size().1,
         _ => 0,
     }

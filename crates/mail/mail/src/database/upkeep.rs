@@ -11,6 +11,8 @@ use super::{Clock, Database, Output};
 use crate::account::graveyard;
 use crate::folder::recent::Saving;
 use crate::job::Stop;
+use crate::job::stop::unless_damaged;
+use crate::outbox::schedule;
 use crate::quarantine::{Outcome, Quarantine};
 use crate::request;
 use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
@@ -24,6 +26,8 @@ pub(super) struct Upkeep {
     /// When the last upload's lease will have run out, in the time served.
     leases_end: Option<Duration>,
     eraser: Eraser,
+    /// As tidying last saw it.
+    next_redirect_unix_seconds: Option<u64>,
     tidy: Option<OwnJob>,
     erasing: Option<OwnJob>,
     claims: Option<OwnJob>,
@@ -67,6 +71,11 @@ impl Database {
     /// Empty unless this copy is the serving active.
     pub fn quarantine(&self) -> QuarantineReport {
         self.quarantine.report(self.replica.store())
+    }
+
+    /// When the next redirect is due. `None` if none waits, or this copy is not the serving active.
+    pub fn next_redirect_unix_seconds(&self) -> Option<u64> {
+        self.upkeep.next_redirect_unix_seconds
     }
 
     /// Also of the lost pages that a report has no room for.
@@ -181,6 +190,9 @@ impl Database {
         let time = self.time(now);
         let is_held = |root| self.quarantine.holds_tree(root);
         let tidied = self.replica.write(id, |pages| {
+            // In doubt, whoever sends them keeps asking.
+            let next = unless_damaged(schedule::first_time(pages))?.unwrap_or(Some(0));
+            self.upkeep.next_redirect_unix_seconds = next;
             let frees_accounts = graveyard::has_graves(pages)?;
             let mut pages = FreeWatcher::new(pages);
             let progress = request::tidy(&mut pages, time, &is_held)?;

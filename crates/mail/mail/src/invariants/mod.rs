@@ -21,13 +21,13 @@ use candor_store::{PageId, ReadPages};
 use candor_tree::value::{self, Value};
 use candor_tree::{KeyRange, Tree, space};
 
-use crate::Address;
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, graveyard};
 use crate::job::{Result, Stop};
 use crate::quarantine::ledger;
 use crate::request::receipts;
 use crate::schema::{Intent, keys, records};
+use crate::{Address, outbox};
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -150,7 +150,13 @@ fn check_mailbox(
         saved
     );
 
-    let entries = folders::check(pages, &mailbox, task.as_ref())?;
+    let mut entries = folders::check(pages, &mailbox, task.as_ref())?;
+    for queued in outbox::all(pages, tree)? {
+        let due = queued.due(address);
+        let is_due = leaks == Leaks::Allowed || outbox::schedule::has(pages, &due)?;
+        ensure!(is_due, "a redirect is on the schedule", due);
+        entries.push(queued.entry());
+    }
     bodies::check(pages, &mailbox, task.as_ref(), &entries)?;
     match leaks {
         Leaks::Forbidden => bodies::check_values_are_used(pages, tree, drafts),

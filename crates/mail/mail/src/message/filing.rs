@@ -1,4 +1,4 @@
-//! Delivering one message to several folders, which share its bytes.
+//! Delivering one message to several folders and the outbox, which share its bytes.
 
 use candor_store::WritePages;
 
@@ -10,7 +10,7 @@ use crate::job::{Result, Stop};
 use crate::message::append::checked_bytes;
 use crate::message::{flags, stored};
 use crate::schema::{Charge, Entry};
-use crate::{Filing, MAX_FILINGS, NewMessage, canonical_name};
+use crate::{Filing, MAX_FILINGS, NewMessage, Redirect, canonical_name};
 
 impl Mailbox<'_> {
     /// The message's own flags are not used.
@@ -18,9 +18,10 @@ impl Mailbox<'_> {
         mut self,
         pages: &mut dyn WritePages,
         filings: &[Filing],
+        redirects: &[Redirect],
         message: &NewMessage,
     ) -> Result<()> {
-        if !(1..=MAX_FILINGS).contains(&filings.len()) {
+        if !(1..=MAX_FILINGS).contains(&filings.len().max(redirects.len())) {
             return Err(Stop::invalid(
                 "a message is filed into too few or too many folders",
             ));
@@ -63,6 +64,7 @@ impl Mailbox<'_> {
             edit.add(pages, entry)?;
             edit.finish(pages, &mut self.header)?;
         }
+        self.queue(pages, redirects, message, first)?;
         self.save(pages)
     }
 }

@@ -51,18 +51,23 @@ impl Losses {
         {
             return Err(Refusal::Unavailable.into());
         }
-        let Change::GiveUp { folder, uid } = change else {
-            return Ok(Self::default());
-        };
-        if !would_apply(pages, call)? {
+        let gives_up = matches!(
+            change,
+            Change::GiveUp { .. } | Change::GiveUpRedirect { .. }
+        );
+        if !gives_up || !would_apply(pages, call)? {
             return Ok(Self::default());
         }
         let mailbox = Mailbox::open(pages, &call.request.account)?;
-        let key = keys::entry(mailbox.folder_named(pages, folder)?.id, *uid);
-        let Some(tree) = mailbox.tree else {
-            return Ok(Self::default());
+        let entry = match change {
+            Change::GiveUp { folder, uid } => {
+                let key = keys::entry(mailbox.folder_named(pages, folder)?.id, *uid);
+                (mailbox.tree).map_or(Ok(None), |tree| records::get(pages, tree, &key))?
+            }
+            &Change::GiveUpRedirect { id } => mailbox.queued(pages, id)?.map(|it| it.entry()),
+            _ => None,
         };
-        let Some(Entry { stored: id, .. }) = records::get(pages, tree, &key)? else {
+        let (Some(tree), Some(Entry { stored: id, .. })) = (mailbox.tree, entry) else {
             return Ok(Self::default());
         };
         let stored: StoredMessage = records::require(pages, tree, &keys::stored(id, Part::Record))?;

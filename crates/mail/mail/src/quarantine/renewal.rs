@@ -8,6 +8,7 @@ use candor_tree::{Tree, space, value};
 use crate::account::graveyard;
 use crate::job::Result;
 use crate::job::stop::unless_damaged;
+use crate::outbox::schedule;
 use crate::quarantine::ledger;
 use crate::quarantine::owners::{Node, is_damaged};
 use crate::request::receipts;
@@ -68,6 +69,7 @@ pub(crate) fn cut_out(
     }
     if *tree == graveyard::TREE {
         while cut(pages, graveyard::HIGHEST_FOLDER)? {}
+        schedule::begin_rebuilding(pages)?;
         graveyard::make_up_for_loss(pages, unix_seconds)?;
     }
     Ok(true)

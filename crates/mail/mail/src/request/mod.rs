@@ -15,7 +15,7 @@ use crate::message::{fetch, uploads};
 use crate::quarantine::{giving_up, ledger};
 use crate::schema::{Advance, Batch, Edit, Header, Plan, Receipt, Task, level};
 use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
-use crate::{long_change, transfer};
+use crate::{long_change, outbox, transfer};
 use replies::{repeat, reply};
 
 pub(crate) fn query(
@@ -71,6 +71,18 @@ pub(crate) fn query(
             Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
         }
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::DueRedirects {
+            unix_seconds,
+            after,
+        } => Answer::DueRedirects(outbox::schedule::list(
+            pages,
+            *unix_seconds,
+            after.as_ref(),
+        )?),
+        &Query::Outbox { only } => Answer::Redirects(open(pages)?.outbox(pages, only)?),
+        &Query::OutboxContent { id, offset } => {
+            Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
+        }
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
@@ -231,12 +243,15 @@ pub(crate) fn resume(
 }
 
 /// Frees some of the space of expunged mail, deleted accounts and forgotten uploads. It leaves
-/// alone the trees whose root `is_fenced`.
+/// alone the trees whose root `is_fenced`. A schedule of redirects that lost a page comes first.
 pub(crate) fn tidy(
     pages: &mut dyn WritePages,
     now: Time,
     is_fenced: &dyn Fn(PageId) -> bool,
 ) -> Result<Progress> {
+    if outbox::schedule::rebuild(pages, is_fenced)? == Progress::More {
+        return Ok(Progress::More);
+    }
     let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
     let pages = &mut meter::Meter::new(pages);
     match uploads::reclaim(pages, now)? {
@@ -309,7 +324,16 @@ fn apply(
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);
         }
-        Change::File { filings, message } => open(pages)?.file(pages, filings, message)?,
+        Change::File {
+            filings,
+            redirects,
+            message,
+        } => open(pages)?.file(pages, filings, redirects, message)?,
+        Change::EditOutbox { id, step } => {
+            let mailbox = directory::find(pages, address)?.map(|_| open(pages));
+            outbox::edit(pages, address, mailbox.transpose()?, *id, step)?
+        }
+        &Change::GiveUpRedirect { id } => open(pages)?.unqueue(pages, id)?,
         Change::EditScripts(edit) => {
             return open(pages)?.edit_scripts(pages, address, edit).map(Some);
         }

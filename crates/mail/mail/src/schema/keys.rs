@@ -21,6 +21,7 @@
 //! 20                                 Scripts
 //! 20, name                           a script
 //! 21, sending id                     what has become of a redirect or a vacation response
+//! 22, sending id                     a redirect in the outbox
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 255, key, ...                      large value: a record that has spilled
@@ -47,6 +48,7 @@ const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
 pub(crate) const SCRIPTS: &[u8] = &[20];
 const SENDING: u8 = 21;
+pub(crate) const OUTBOX: u8 = 22;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
 /// What the keys of all uploads start with.
@@ -234,6 +236,10 @@ pub(crate) fn vacated(name_hash: u64) -> Key {
 
 pub(crate) fn sending(id: SendingId) -> Key {
     join(&[&[SENDING], &id.0[..]])
+}
+
+pub(crate) fn outbox(id: SendingId) -> Key {
+    join(&[&[OUTBOX], &id.0[..]])
 }
 
 pub(crate) fn sendings_from(id: SendingId) -> KeyRange {

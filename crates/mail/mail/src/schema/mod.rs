@@ -8,6 +8,7 @@
 pub(crate) mod keys;
 pub(crate) mod level;
 mod mailbox;
+mod outbox;
 mod receipts;
 pub(crate) mod records;
 mod rows;
@@ -20,6 +21,7 @@ mod untagged;
 mod values;
 
 pub(crate) use mailbox::*;
+pub(crate) use outbox::*;
 pub(crate) use receipts::*;
 use records::Single;
 pub(crate) use shared::*;

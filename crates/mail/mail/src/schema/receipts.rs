@@ -116,7 +116,7 @@ variants!(ScriptRefusal {
     6 => BadName,
 });
 
-variants!(Sending { 1 => New, 2 => InDoubt, 3 => Needless, 4 => Overdue });
+variants!(Sending { 1 => New, 2 => InDoubt, 3 => Needless });
 
 variants!(Revival {
     1 => NeverDeleted,

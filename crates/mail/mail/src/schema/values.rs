@@ -7,7 +7,9 @@ use candor_store::{Epoch, PageId};
 use super::StoredId;
 use super::tagged::{Decoded, Field, Fields, Raw, Unreadable, Value};
 use super::tagged::{read_fields, write_bytes, write_nested, write_number};
-use crate::{Address, Block, Era, FolderId, ModSeq, TransferId, Uid, UidSet, UidValidity};
+use crate::{
+    Address, Block, Era, FolderId, ModSeq, SendingId, TransferId, Uid, UidSet, UidValidity,
+};
 use crate::{UploadId, Uses};
 
 macro_rules! numbers {
@@ -41,7 +43,7 @@ macro_rules! newtypes {
 
 numbers!(u8, u16, u32, u64);
 newtypes!(Epoch, Era, FolderId, ModSeq, NodeId, PageId, StoredId);
-newtypes!(TransferId, Uid, UidValidity, UploadId, Uses);
+newtypes!(SendingId, TransferId, Uid, UidValidity, UploadId, Uses);
 
 impl Value for bool {
     fn write(&self, tag: u32, out: &mut Vec<u8>) {

@@ -11,6 +11,7 @@ mod hierarchy;
 mod limits;
 mod long_changes;
 mod messages;
+pub(crate) mod outbox;
 mod owners;
 mod packed;
 mod plain;

@@ -2,11 +2,13 @@
 //!
 //! | what happens | the message |
 //! |---|---|
-//! | a script fails, loops or is too costly; the relay refuses a redirect, or puts it off for hours | is kept in INBOX |
+//! | a script fails, loops or is too costly; the relay refuses a redirect | is kept in INBOX |
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
-//! | the database can't be reached, or the relay for a redirect; the node has no memory or time for the script | gets "try again" |
+//! | the relay is down, or puts a redirect off | waits in the account's `outbox` |
+//! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
 
 mod compiled;
+mod outbox;
 mod relay;
 mod responses;
 mod sending;
@@ -17,7 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Filing, Flags, Operation, Query, Refusal, Uses, canonical_name,
+    Address, Answer, Filing, Flags, Operation, Query, Redirect, Refusal, Uses, canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
@@ -25,8 +27,9 @@ use crate::MailService;
 pub use candor_sieve::Script;
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
+pub use outbox::retry_redirects;
 pub use relay::Relay;
-use sending::{Sender, Unsent};
+use sending::Sender;
 pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
@@ -76,8 +79,8 @@ pub(crate) struct Filtering {
 pub(crate) enum Verdict {
     /// As if there were no script.
     Keep,
-    /// With no filing, the message is discarded.
-    File(Vec<Filing>),
+    /// To these folders, and to the outbox. With neither, the message is discarded.
+    File(Vec<Filing>, Vec<Redirect>),
     Reject(String),
     Defer(Refusal),
 }
@@ -85,7 +88,7 @@ pub(crate) enum Verdict {
 impl Verdict {
     /// The memory that its filings take.
     pub fn bytes(&self) -> usize {
-        let Self::File(filings) = self else {
+        let Self::File(filings, _) = self else {
             return 0;
         };
         let strings = (filings.iter()).flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
@@ -142,6 +145,7 @@ impl Filtering {
             false => Arc::default(),
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
+        let mut redirects = Vec::new();
         for script in &self.scripts {
             let Some(earlier_flags) = &mut keep else {
                 break;
@@ -159,7 +163,7 @@ impl Filtering {
                 tracing::info!(%account, %error, "a script failed; the message is kept");
             }
             // A script that fails counts as one that keeps the message.
-            let Some(Ok(outcome)) = result else {
+            let Some(Ok(mut outcome)) = result else {
                 continue;
             };
             if outcome.has_loop {
@@ -167,6 +171,10 @@ impl Filtering {
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
             }
             match outcome.rejection {
+                // The site's redirect can wait only at the mail server.
+                Some(_) if filings.is_empty() && !redirects.is_empty() => {
+                    return Err(Refusal::Unavailable);
+                }
                 Some(reason) if filings.is_empty() => return Ok(Verdict::Reject(reason)),
                 Some(_) => continue,
                 None => {}
@@ -178,10 +186,10 @@ impl Filtering {
                     filtering: &self,
                     content,
                 };
-                match sender.send(&outcome).await {
-                    Ok(()) => {}
-                    Err(Unsent::ForNow(refusal)) => return Err(refusal),
-                    Err(Unsent::ForGood) => continue,
+                let unsent = sender.send(&outcome).await?;
+                redirects.extend(unsent.for_now);
+                if unsent.is_any_refused {
+                    outcome.keep.get_or_insert_default();
                 }
             }
             for filing in outcome.filings {
@@ -209,7 +217,7 @@ impl Filtering {
         if let Some(flags) = keep {
             add(&mut filings, &self.folder, flags, None);
         }
-        Ok(Verdict::File(filings))
+        Ok(Verdict::File(filings, redirects))
     }
 
     /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.

@@ -1,22 +1,22 @@
 //! Sends redirects and vacation responses, before the message is saved.
 //!
-//! The mail server that brought the message is the queue: until it hears 250 it will bring it again.
-//! The account notes each sending, so that the next try leaves it out, or marks it if it is in doubt.
+//! The account notes each sending, so that another try leaves it out, or marks it if it is in doubt.
+//! A redirect that the relay does not take now is saved with the message, in the `outbox`.
 
 use std::time::Duration;
 
-use candor_mail::{Address, Answer, Change, Operation, Refusal, Sending, SendingId, SendingStep};
+use candor_mail::{
+    Address, Answer, Change, Operation, Redirect, Refusal, Sending, SendingId, SendingStep,
+};
 use candor_sieve::{Outcome, Response};
 
 use super::relay::{Failure, Letter};
 use super::{Content, Filtering, Relay};
 use crate::{MailService, pace};
 
-const DAY_SECONDS: u64 = 24 * 60 * 60;
-/// Longer than mail servers go on trying.
+pub(super) const DAY_SECONDS: u64 = 24 * 60 * 60;
+/// Longer than mail servers go on trying, and than the outbox does.
 const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
-/// Longer than greylisting lasts, and far shorter than mail servers go on trying.
-const PUT_OFF_PATIENCE_SECONDS: u64 = 4 * 60 * 60;
 /// A response that takes the relay longer goes on alone, as do all others meanwhile.
 const RESPONSE_WAIT: Duration = Duration::from_secs(2);
 const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
@@ -29,19 +29,11 @@ pub(super) struct Sender<'a, S> {
     pub content: &'a Content,
 }
 
-pub(super) enum Unsent {
-    ForNow(Refusal),
-    ForGood,
-}
-
-impl From<Refusal> for Unsent {
-    fn from(refusal: Refusal) -> Self {
-        Self::ForNow(refusal)
-    }
-}
-
-fn unix_seconds() -> u64 {
-    jiff::Timestamp::now().as_second().max(0) as u64
+/// What has become of the redirects that the relay did not take.
+#[derive(Default)]
+pub(super) struct Unsent {
+    pub for_now: Vec<Redirect>,
+    pub is_any_refused: bool,
 }
 
 fn short(hash: blake3::Hash) -> [u8; 16] {
@@ -53,67 +45,50 @@ fn id_of(parts: [&[u8]; 3]) -> SendingId {
 }
 
 impl<S: MailService> Sender<'_, S> {
-    pub async fn send(&self, outcome: &Outcome) -> Result<(), Unsent> {
+    pub async fn send(&self, outcome: &Outcome) -> Result<Unsent, Refusal> {
         let (filtering, kept) = (self.filtering, &self.content.kept[..]);
+        let mut unsent = Unsent::default();
+        if outcome.redirects.is_empty() && outcome.response.is_none() {
+            return Ok(unsent);
+        }
+        let (account, now) = (&filtering.account, self.service.unix_seconds().await);
+        if now.is_none() {
+            tracing::warn!(%account, "a script's mail is not sent now, since no two nodes' clocks agree; set them");
+        }
         // One address that fails does not hold back the others.
-        let (mut must_wait, mut is_refused) = (false, false);
+        let mut is_down = false;
         for to in &outcome.redirects {
             let cause = self.cause(kept).await;
-            // Only the last server of a message's way adds Return-Path, which is the trace's first line.
-            let trace = filtering
-                .trace
-                .splitn(2, |&it| it == b'\n')
-                .last()
-                .unwrap_or_default();
-            let letter = Letter {
-                from: &filtering.sender,
-                to,
-                parts: vec![trace, kept],
+            let redirect = Redirect {
+                id: id_of([b"redirect", to.as_bytes(), &cause]),
+                cause,
+                sender: filtering.sender.clone(),
+                to: to.clone(),
+                since_unix_seconds: now,
             };
-            let id = id_of([b"redirect", to.as_bytes(), &cause]);
-            let sent = self.send_once(id, cause, REDIRECT_KEPT_SECONDS, letter);
-            match sent.await? {
+            let Some(now) = now.filter(|_| !is_down) else {
+                unsent.for_now.push(redirect);
+                continue;
+            };
+            let message = [&filtering.trace[..], kept];
+            match redirect_once(self.service, self.relay, account, &redirect, message, now).await? {
                 Ok(()) => {}
-                Err(Failure::Refused(_)) => is_refused = true,
-                Err(Failure::PutOff(_)) if self.is_overdue(id).await? => is_refused = true,
-                Err(Failure::PutOff(_)) => must_wait = true,
-                Err(Failure::Down(_) | Failure::Unanswered(_)) => {
-                    return Err(Refusal::Unavailable.into());
+                Err(Failure::Refused(_)) => unsent.is_any_refused = true,
+                Err(failure) => {
+                    is_down = !matches!(failure, Failure::PutOff(_));
+                    unsent.for_now.push(redirect);
                 }
             }
         }
-        match &outcome.response {
-            _ if must_wait => Err(Refusal::Unavailable.into()),
-            _ if is_refused => Err(Unsent::ForGood),
-            Some(response) => Ok(self.respond(response).await?),
-            None => Ok(()),
+        if let (Some(response), Some(now)) = (&outcome.response, now) {
+            self.respond(response, now).await?;
         }
-    }
-
-    /// Notes that the relay has put a redirect off, and says whether it has done so for too long.
-    async fn is_overdue(&self, redirect: SendingId) -> Result<bool, Refusal> {
-        let step = SendingStep::PutOff {
-            unix_seconds: unix_seconds(),
-            kept_seconds: REDIRECT_KEPT_SECONDS,
-            patience_seconds: PUT_OFF_PATIENCE_SECONDS,
-        };
-        let answer = self.note(id_of([b"put off", &redirect.0, b""]), step);
-        let is_overdue = answer.await? == Answer::Sending(Sending::Overdue);
-        if is_overdue {
-            let account = &self.filtering.account;
-            tracing::warn!(%account, "a redirect has been put off for hours; the message is kept");
-        }
-        Ok(is_overdue)
-    }
-
-    async fn note(&self, id: SendingId, step: SendingStep) -> Result<Answer, Refusal> {
-        let change = Operation::Change(Change::NoteSending { id, step });
-        self.service.ask(&self.filtering.account, change).await
+        Ok(unsent)
     }
 
     /// The message does not wait for a response that the relay does not take, or is slow to.
     /// If it fails, the sender's next message gets one instead.
-    async fn respond(&self, response: &Response) -> Result<(), Refusal> {
+    async fn respond(&self, response: &Response, unix_seconds: u64) -> Result<(), Refusal> {
         let to = response.to.to_lowercase();
         let id = id_of([b"vacation", to.as_bytes(), response.handle.as_bytes()]);
         let (account, late) = (&self.filtering.account, &self.relay.late_responses);
@@ -128,10 +103,15 @@ impl<S: MailService> Sender<'_, S> {
         let name = blake3::hash(&[account.as_str().as_bytes(), &id.0, &cause].concat()).to_hex();
         let fields = format!(
             "Date: {}\r\nMessage-ID: <{name:.32}@{}>\r\n",
-            candor_mime::format_date(jiff::Timestamp::now().as_second()),
+            candor_mime::format_date(unix_seconds as i64),
             self.relay.hostname,
         );
-        let Some(is_in_doubt) = self.begin(id, cause, response.days * DAY_SECONDS).await? else {
+        let step = SendingStep::Begin {
+            cause,
+            unix_seconds,
+            kept_seconds: response.days * DAY_SECONDS,
+        };
+        let Some(is_in_doubt) = begin(self.service, account, id, step).await? else {
             return Ok(());
         };
         let mark = if is_in_doubt { REPEAT_FIELD } else { "" };
@@ -171,48 +151,58 @@ impl<S: MailService> Sender<'_, S> {
         }
         short(hasher.finalize())
     }
+}
 
-    /// The outer error is the database's, and the inner the relay's.
-    async fn send_once(
-        &self,
-        id: SendingId,
-        cause: [u8; 16],
-        kept_seconds: u64,
-        mut letter: Letter<'_>,
-    ) -> Result<Result<(), Failure>, Refusal> {
-        let Some(is_in_doubt) = self.begin(id, cause, kept_seconds).await? else {
-            return Ok(Ok(()));
-        };
-        if is_in_doubt {
-            letter.parts.insert(0, REPEAT_FIELD.as_bytes());
-        }
-        let (account, sent) = (&self.filtering.account, self.relay.send(&letter).await);
-        conclude(self.service, self.relay, account, id, is_in_doubt, &sent).await;
-        Ok(sent)
-    }
+/// `message` begins with its trace. The outer error is the database's, and the inner the relay's.
+pub(super) async fn redirect_once(
+    service: &impl MailService,
+    relay: &Relay,
+    account: &Address,
+    redirect: &Redirect,
+    [start, rest]: [&[u8]; 2],
+    unix_seconds: u64,
+) -> Result<Result<(), Failure>, Refusal> {
+    let Redirect { id, cause, .. } = *redirect;
+    let step = SendingStep::Begin {
+        cause,
+        unix_seconds,
+        kept_seconds: REDIRECT_KEPT_SECONDS,
+    };
+    let Some(is_in_doubt) = begin(service, account, id, step).await? else {
+        return Ok(Ok(()));
+    };
+    let mark = if is_in_doubt { REPEAT_FIELD } else { "" };
+    // Only the last server of a message's way adds Return-Path, which is the trace's first line.
+    let start = start
+        .splitn(2, |&it| it == b'\n')
+        .last()
+        .unwrap_or_default();
+    let letter = Letter {
+        from: &redirect.sender,
+        to: &redirect.to,
+        parts: vec![mark.as_bytes(), start, rest],
+    };
+    let sent = relay.send(&letter).await;
+    conclude(service, relay, account, id, is_in_doubt, &sent).await;
+    Ok(sent)
+}
 
-    /// Says whether it may have been sent before. `None` if it is not to be sent.
-    async fn begin(
-        &self,
-        id: SendingId,
-        cause: [u8; 16],
-        kept_seconds: u64,
-    ) -> Result<Option<bool>, Refusal> {
-        let begin = SendingStep::Begin {
-            cause,
-            unix_seconds: unix_seconds(),
-            kept_seconds,
-        };
-        let is_in_doubt = match self.note(id, begin).await? {
-            Answer::Sending(Sending::Needless) => return Ok(None),
-            answer => answer != Answer::Sending(Sending::New),
-        };
-        if is_in_doubt {
-            let account = &self.filtering.account;
-            tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
-        }
-        Ok(Some(is_in_doubt))
+/// Says whether it may have been sent before. `None` if it is not to be sent.
+async fn begin(
+    service: &impl MailService,
+    account: &Address,
+    id: SendingId,
+    step: SendingStep,
+) -> Result<Option<bool>, Refusal> {
+    let change = Operation::Change(Change::NoteSending { id, step });
+    let is_in_doubt = match service.ask(account, change).await? {
+        Answer::Sending(Sending::Needless) => return Ok(None),
+        answer => answer != Answer::Sending(Sending::New),
+    };
+    if is_in_doubt {
+        tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
     }
+    Ok(Some(is_in_doubt))
 }
 
 /// A note that is not saved leaves the sending in doubt, which is safe.

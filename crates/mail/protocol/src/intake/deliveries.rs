@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_mail::{
-    Answer, Block, Change, Filing, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply,
-    Request, UPLOAD_LEASE, UploadId, Watch,
+    Answer, Block, Change, Filing, Flags, NewBatch, NewMessage, Operation, PIECE_BYTES, Redirect,
+    Refusal, Reply, Request, UPLOAD_LEASE, UploadId, Watch,
 };
 use candor_mime::Structure;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
@@ -127,16 +127,22 @@ impl<S: MailService> Deliveries<S> {
         for (delivery, verdict) in self.list.iter_mut().zip(verdicts) {
             let last_piece = last_piece.clone();
             calls.push(async move {
-                let filings = match (verdict, delivery.outcome.take()) {
+                let (filings, redirects) = match (verdict, delivery.outcome.take()) {
                     (Verdict::Defer(refusal), _) => return Err(refusal.clone()),
                     (Verdict::Reject(_), _) => return Ok(()),
-                    (Verdict::File(filings), _) if filings.is_empty() => return Ok(()),
+                    (Verdict::File(filings, redirects), _)
+                        if filings.is_empty() && redirects.is_empty() =>
+                    {
+                        return Ok(());
+                    }
                     (_, Some(outcome)) => return outcome.map(drop),
-                    (Verdict::File(filings), None) => filings.clone(),
-                    (Verdict::Keep, None) => Vec::new(),
+                    (Verdict::File(filings, redirects), None) => {
+                        (filings.clone(), redirects.clone())
+                    }
+                    (Verdict::Keep, None) => Default::default(),
                 };
                 let message = delivery.message(uploaded, last_piece, blocks, structure);
-                delivery.file(service, filings, message).await
+                delivery.file(service, filings, redirects, message).await
             });
         }
         let at_once = calls_at_once(last_piece.len());
@@ -249,17 +255,19 @@ impl Delivery {
     }
 
     /// A refusal that is not temporary has a receipt, so no copy of that call can save the message
-    /// too. With no filings, or after such a refusal, the message goes to the target's own folder.
+    /// too. With nowhere else to go, or after such a refusal, the message goes to the target's own folder.
     async fn file(
         &mut self,
         service: &impl MailService,
         filings: Vec<Filing>,
+        redirects: Vec<Redirect>,
         message: NewMessage,
     ) -> Result<(), Refusal> {
         let mut result = None;
-        if !filings.is_empty() {
+        if !filings.is_empty() || !redirects.is_empty() {
             let change = Change::File {
                 filings,
+                redirects: redirects.clone(),
                 message: message.clone(),
             };
             match service.call(self.request(change, None)).await {
@@ -274,9 +282,21 @@ impl Delivery {
         match result {
             Some(result) => result?,
             None => {
-                service
-                    .call(self.request(Change::Append { folder, message }, None))
-                    .await?
+                let change = if redirects.is_empty() {
+                    Change::Append { folder, message }
+                } else {
+                    let filings = vec![Filing {
+                        folder,
+                        flags: Flags::default(),
+                        creates: None,
+                    }];
+                    Change::File {
+                        filings,
+                        redirects,
+                        message,
+                    }
+                };
+                service.call(self.request(change, None)).await?
             }
         };
         self.upload = None;

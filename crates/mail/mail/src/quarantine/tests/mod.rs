@@ -1,5 +1,6 @@
 mod access;
 mod for_good;
+mod outbox;
 mod recent;
 mod renewal;
 mod uploads;

@@ -1,0 +1,40 @@
+//! An account's outbox: the redirects that the relay has not taken yet.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Address, NewMessage, SendingId};
+
+/// Beyond either, a delivery gets "try again". No quota counts an outbox.
+pub const MAX_OUTBOX_REDIRECTS: usize = 256;
+pub const MAX_OUTBOX_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redirect {
+    pub id: SendingId,
+    /// As in [`super::SendingStep::Begin`].
+    pub cause: [u8; 16],
+    /// Empty for the null sender.
+    pub sender: String,
+    pub to: String,
+    /// When it was first put off. Absent until two clocks have agreed.
+    pub since_unix_seconds: Option<u64>,
+}
+
+/// An entry in a database's schedule of redirects. It may outlast its redirect, and its account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DueRedirect {
+    pub unix_seconds: u64,
+    pub id: SendingId,
+    pub account: Address,
+}
+
+/// Each gets `Done`, even if the redirect is gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OutboxStep {
+    /// Before each try. It takes the entry of `due` off the schedule, and sets the next try.
+    Postpone { due: u64, unix_seconds: u64 },
+    /// The relay has taken it.
+    Remove,
+    /// It is not tried again. The notice goes to INBOX, and so does the message if no folder got it.
+    Return { notice: NewMessage },
+}

@@ -1,0 +1,207 @@
+//! The redirects that wait for the relay. Each lies in its account's tree, and shares the message's
+//! bytes with its folders. The database's `schedule` says when each is tried next.
+
+pub(crate) mod schedule;
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{KeyRange, Tree};
+
+use crate::account::mailbox::Mailbox;
+use crate::account::{disk_space, limits};
+use crate::folder::folder_edit::FolderEdit;
+use crate::job::Result;
+use crate::message::stored;
+use crate::schema::{Entry, Queued, keys, records};
+use crate::{
+    Address, DueRedirect, Flags, INBOX, MAX_OUTBOX_BYTES, MAX_OUTBOX_REDIRECTS, ModSeq, NewMessage,
+    OutboxStep, PIECE_BYTES, Packed, Redirect, Refusal, SendingId,
+};
+
+/// Between these, a redirect waits half as long again as it has waited so far.
+const MIN_PAUSE_SECONDS: u64 = 5;
+const MAX_PAUSE_SECONDS: u64 = 30 * 60;
+/// Its record and its entry in the schedule, with the usual addresses.
+const REDIRECT_BYTES: u64 = 512;
+
+impl Queued {
+    pub fn due(&self, account: &Address) -> DueRedirect {
+        DueRedirect {
+            unix_seconds: self.due_unix_seconds,
+            id: self.redirect.id,
+            account: account.clone(),
+        }
+    }
+}
+
+pub(crate) fn all(pages: &mut dyn ReadPages, tree: Tree) -> Result<Vec<Queued>> {
+    let range = KeyRange::prefix(&[keys::OUTBOX]);
+    let keys = records::keys(pages, tree, range, MAX_OUTBOX_REDIRECTS)?;
+    (keys.iter().map(|key| records::require(pages, tree, key))).collect()
+}
+
+impl Mailbox<'_> {
+    pub fn queued(&self, pages: &mut dyn ReadPages, id: SendingId) -> Result<Option<Queued>> {
+        (self.tree).map_or(Ok(None), |tree| {
+            records::get(pages, tree, &keys::outbox(id))
+        })
+    }
+
+    pub fn outbox(
+        &self,
+        pages: &mut dyn ReadPages,
+        only: Option<SendingId>,
+    ) -> Result<Vec<Redirect>> {
+        let found = match (self.tree, only) {
+            (Some(tree), None) => all(pages, tree)?,
+            (_, Some(id)) => Vec::from_iter(self.queued(pages, id)?),
+            (None, None) => Vec::new(),
+        };
+        Ok(found.into_iter().map(|it| it.redirect).collect())
+    }
+
+    pub fn outbox_content(
+        &self,
+        pages: &mut dyn ReadPages,
+        id: SendingId,
+        offset: u64,
+    ) -> Result<Packed> {
+        let queued = self.queued(pages, id)?.ok_or(Refusal::NoSuchMessage)?;
+        let piece = PIECE_BYTES as u64;
+        let wanted = offset..offset.saturating_add(piece);
+        stored::content(pages, self.tree()?, &queued.entry(), wanted, piece)
+    }
+
+    /// `filed` is the message's entry in a folder, if it has one. The caller saves the mailbox.
+    pub fn queue(
+        &mut self,
+        pages: &mut dyn WritePages,
+        redirects: &[Redirect],
+        message: &NewMessage,
+        filed: Option<Entry>,
+    ) -> Result<()> {
+        let (tree, is_filed, mut shared) = (self.tree()?, filed.is_some(), filed);
+        for redirect in redirects {
+            // The mail server has brought the message again.
+            if self.queued(pages, redirect.id)?.is_some() {
+                continue;
+            }
+            let others = all(pages, tree)?;
+            let bytes: u64 = others.iter().map(|it| it.bytes).sum();
+            if others.len() >= MAX_OUTBOX_REDIRECTS || bytes >= MAX_OUTBOX_BYTES {
+                return Err(Refusal::Unavailable.into());
+            }
+            disk_space::require(pages, REDIRECT_BYTES)?;
+            let entry = match shared.take() {
+                Some(entry) => stored::share(pages, tree, entry.stored).map(|()| entry)?,
+                None => self.store_unfiled(pages, message)?,
+            };
+            let queued = Queued {
+                redirect: redirect.clone(),
+                due_unix_seconds: (redirect.since_unix_seconds).map_or(0, |it| next_try(it, it)),
+                is_filed,
+                stored: entry.stored,
+                bytes: entry.bytes,
+                structure_bytes: entry.structure_bytes,
+                arrived_unix_seconds: entry.date.unix_seconds as u64,
+            };
+            records::put(pages, tree, &keys::outbox(redirect.id), &queued)?;
+            schedule::add(pages, &queued.due(self.address))?;
+            shared = Some(entry);
+        }
+        Ok(())
+    }
+
+    pub fn unqueue(&self, pages: &mut dyn WritePages, id: SendingId) -> Result<()> {
+        let Some(queued) = self.queued(pages, id)? else {
+            return Ok(());
+        };
+        schedule::remove(pages, &queued.due(self.address))?;
+        stored::release(pages, self.tree()?, queued.stored)?;
+        records::delete(pages, self.tree()?, &keys::outbox(id))
+    }
+
+    fn store_unfiled(&mut self, pages: &mut dyn WritePages, message: &NewMessage) -> Result<Entry> {
+        let bytes = limits::stored_bytes(message.last_piece.len() as u64);
+        disk_space::require(pages, bytes + message.structure.len() as u64)?;
+        self.store(pages, message, Flags::default(), ModSeq::default())
+    }
+
+    /// No quota stands in its way: the message was accepted, and this is its last place.
+    fn return_to_inbox(
+        &mut self,
+        pages: &mut dyn WritePages,
+        queued: Queued,
+        notice: &NewMessage,
+    ) -> Result<()> {
+        let (tree, inbox) = (self.tree()?, self.folder_named(pages, INBOX)?);
+        inbox.check_room(2, 1)?;
+        let (modseq, mut entries) = (inbox.next_modseq()?, Vec::new());
+        if !queued.is_filed {
+            stored::share(pages, tree, queued.stored)?;
+            for mut other in all(pages, tree)? {
+                if other.stored.0 == queued.stored.0 {
+                    other.is_filed = true;
+                    records::put(pages, tree, &keys::outbox(other.redirect.id), &other)?;
+                }
+            }
+            entries.push(queued.entry());
+        }
+        entries.push(self.store_unfiled(pages, notice)?);
+        let mut edit = FolderEdit::new(tree, inbox, modseq);
+        for entry in entries {
+            edit.add(pages, Entry { modseq, ..entry })?;
+        }
+        edit.finish(pages, &mut self.header)?;
+        self.save(pages)?;
+        self.unqueue(pages, queued.redirect.id)
+    }
+}
+
+/// `mailbox` is absent if the account is gone.
+pub(crate) fn edit(
+    pages: &mut dyn WritePages,
+    account: &Address,
+    mailbox: Option<Mailbox>,
+    id: SendingId,
+    step: &OutboxStep,
+) -> Result<()> {
+    if let &OutboxStep::Postpone {
+        due: unix_seconds, ..
+    } = step
+    {
+        let account = account.clone();
+        schedule::remove(
+            pages,
+            &DueRedirect {
+                unix_seconds,
+                id,
+                account,
+            },
+        )?;
+    }
+    let Some(mut mailbox) = mailbox else {
+        return Ok(());
+    };
+    let Some(mut queued) = mailbox.queued(pages, id)? else {
+        return Ok(());
+    };
+    match step {
+        &OutboxStep::Postpone { unix_seconds, .. } => {
+            schedule::remove(pages, &queued.due(account))?;
+            let since = *queued
+                .redirect
+                .since_unix_seconds
+                .get_or_insert(unix_seconds);
+            queued.due_unix_seconds = next_try(since, unix_seconds);
+            schedule::add(pages, &queued.due(account))?;
+            records::put(pages, mailbox.tree()?, &keys::outbox(id), &queued)
+        }
+        OutboxStep::Remove => mailbox.unqueue(pages, id),
+        OutboxStep::Return { notice } => mailbox.return_to_inbox(pages, queued, notice),
+    }
+}
+
+fn next_try(since: u64, now: u64) -> u64 {
+    let pause = (now.saturating_sub(since) / 2).clamp(MIN_PAUSE_SECONDS, MAX_PAUSE_SECONDS);
+    now.saturating_add(pause)
+}

@@ -1,0 +1,64 @@
+//! Lost pages of the outbox, and of its schedule.
+
+use super::*;
+use crate::tests::outbox::{due_by, queue, redirect};
+
+fn marked(mark: u8) -> NewMessage {
+    NewMessage {
+        last_piece: vec![mark; BODY_BYTES].into(),
+        ..message(0)
+    }
+}
+
+#[test]
+fn a_schedule_that_is_lost_is_made_anew_from_the_accounts() {
+    let (mut trio, _) = with_mail();
+    trio.add_mailboxes(40, b'z');
+    for who in [ANN, BOB] {
+        trio.change(who, queue(&[1, 2], marked(b'q'))).unwrap();
+    }
+    let schedule = trio.ask(ANN, due_by(2000));
+    assert!(matches!(&schedule, Ok(Answer::DueRedirects(it)) if it.len() == 4));
+    trio.restart();
+    trio.lose(&[crate::account::graveyard::TREE.root()]);
+    trio.scrub_until_named(1);
+    trio.run_for(600 * SECOND);
+    assert_eq!(trio.ask(ANN, due_by(2000)), schedule);
+    assert_eq!(trio.active().next_redirect_unix_seconds(), Some(1005));
+}
+
+#[test]
+fn a_redirect_whose_message_is_lost_can_be_given_up_and_no_other() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
+    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
+    trio.restart();
+    trio.lose(&[trio.body_page(b'q')]);
+    trio.scrub_until_named(1);
+    trio.run_for(600 * SECOND);
+    assert_eq!(trio.quarantined(), [ANN]);
+    let give_up = |number| Change::GiveUpRedirect {
+        id: redirect(number).id,
+    };
+    assert!(matches!(
+        trio.change(ANN, give_up(2)),
+        Err(Refusal::Invalid(_))
+    ));
+    trio.change(ANN, give_up(1)).unwrap();
+    trio.run_for(10 * SECOND);
+    trio.change(ANN, letter(b'd')).unwrap();
+    let left = trio.ask(ANN, Query::Outbox { only: None });
+    assert_eq!(left, Ok(Answer::Redirects(vec![redirect(2)])));
+}
+
+#[test]
+fn a_database_without_redirects_asks_for_nothing() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
+    trio.run_for(SECOND);
+    assert_eq!(trio.active().next_redirect_unix_seconds(), Some(1005));
+    let (id, step) = (redirect(1).id, OutboxStep::Remove);
+    trio.change(ANN, Change::EditOutbox { id, step }).unwrap();
+    trio.run_for(SECOND);
+    assert_eq!(trio.active().next_redirect_unix_seconds(), None);
+}

@@ -1,0 +1,41 @@
+//! The record of a redirect in an account's outbox.
+
+use super::records::Record;
+use super::tagged::{fields, record};
+use super::{Entry, StoredId};
+use crate::{Flags, InternalDate, ModSeq, Redirect};
+
+record! {
+    struct Queued {
+        1 => redirect: Redirect,
+        2 => due_unix_seconds: u64,
+        /// Some folder has got the message.
+        3 => is_filed: bool,
+        /// These four are as in a folder's entry.
+        4 => stored: StoredId,
+        5 => bytes: u64,
+        6 => structure_bytes: u32,
+        7 => arrived_unix_seconds: u64,
+    }
+}
+
+fields!(Redirect { 1 => id, 2 => cause, 3 => sender, 4 => to, 5 => since_unix_seconds });
+
+impl Record for Queued {}
+
+impl Queued {
+    /// The message as a folder would list it, but for its MODSEQ.
+    pub fn entry(&self) -> Entry {
+        Entry {
+            modseq: ModSeq::default(),
+            flags: Flags::default(),
+            date: InternalDate {
+                unix_seconds: self.arrived_unix_seconds as i64,
+                zone_minutes: 0,
+            },
+            bytes: self.bytes,
+            structure_bytes: self.structure_bytes,
+            stored: self.stored,
+        }
+    }
+}

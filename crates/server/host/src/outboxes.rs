@@ -1,0 +1,34 @@
+//! Tells when redirects are due in the databases that are active on this node.
+
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_mail::Database;
+
+use crate::Host;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+impl Host {
+    /// Waits until two clocks agree that some are due, and gives their databases. While no redirect
+    /// waits, this sleeps.
+    pub async fn await_due_redirects(&self) -> Vec<DatabaseId> {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let waiting = Vec::from_iter(self.0.copies.iter().filter_map(|(&id, copy)| {
+                Some((
+                    id,
+                    copy.inspect(Database::next_redirect_unix_seconds).ok()??,
+                ))
+            }));
+            if waiting.is_empty() {
+                self.0.redirect_waits.notified().await;
+            } else if let Some(now) = self.agreed_unix_seconds() {
+                let due = Vec::from_iter(waiting.iter().filter(|it| it.1 <= now).map(|it| it.0));
+                if !due.is_empty() {
+                    return due;
+                }
+            }
+        }
+    }
+}
