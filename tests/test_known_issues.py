@@ -93,26 +93,6 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         self.assertEqual(self.code, 401)
 
 
-class TakenToken(Fleet, Moves, ClusterCase):
-    def setUp(self):
-        super().setUp()
-        self.start(nodes=4, databases=1, users=1).wait_healthy()
-        (removed,), node = self.strangers(), self.active()
-        request, own = request_for(claim_ports()), token_in(removed.entry["config"])
-        node.admin("POST", "/v1/nodes", request)
-        code, body = node.http("POST", "/v1/nodes", f"Bearer {own}", request)
-        self.assertEqual(code, 200, body)
-        self.succeed("node drain", removed.id, "--wait")
-        self.succeed("node remove", removed.id)
-        await_stored([node], f'"removed":[{removed.id}]')
-        self.opens = opens(node, json.loads(body)["token"]["admin_token"])
-
-    # Known issue: it looks like the repeat of a `node add` whose answer was lost.
-    @unittest.expectedFailure
-    def test_a_token_that_a_removed_node_had_fetched_for_another_opens_nothing(self):
-        self.assertFalse(self.opens)
-
-
 class UnseenRestore(ClusterCase):
     uses_etcd = True
     add = test_members.RestoredCoordinator.add

@@ -61,7 +61,7 @@ class Added(Fleet, ClusterCase):
         up = lambda: [it["id"] for it in self.first.status()["nodes"] if it["up"]]
         wait_until(lambda: 4 in up(), "a link to the new node")
         code, body = self.first.http("POST", "/v1/nodes", f"Bearer {own}", request_for(port))
-        self.assertEqual(code, 409, body)
+        self.assertEqual(code, 403, body)
         again = self.add(request_for(port))
         wait_until(lambda: opens(added, again), "the token that the operator got to count")
 

@@ -59,6 +59,7 @@ fn identity(node: u32) -> Identity {
         node: NodeId(node),
         run: RunId::fresh(),
         secret: Secret([9; 32]),
+        keyring: Default::default(),
         fingerprint: [0; 32],
     }
 }

@@ -39,7 +39,7 @@ pub struct Target {
         value_delimiter = ','
     )]
     admin: Vec<String>,
-    /// The admin token, to go with --admin
+    /// The admin token, to go with --admin. `node add` takes the operator's with --config too
     #[arg(long, global = true, env = "CANDOR_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// The cluster's CA, to go with --admin. Without it, a remote address must start with http://
@@ -70,6 +70,10 @@ pub struct Rejection {
 impl Target {
     pub fn config(&self) -> Option<&Path> {
         self.config.as_deref()
+    }
+
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
     }
 
     pub fn dir(&self) -> Option<&Path> {
@@ -120,6 +124,10 @@ impl Client {
             nodes,
             token: token.to_owned(),
         })
+    }
+
+    pub fn with_token(self, token: String) -> Self {
+        Self { token, ..self }
     }
 
     /// For requests that concern only the node that is asked.

@@ -4,11 +4,12 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use candor_cluster::LinkKey;
 use candor_config::certificates;
 use candor_config::{
     COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths,
-    FleetSettings, Keys, Limits, Listen, Logins, Member, Proxies, Security, check_etcd_url,
-    check_rack_name, number_racks,
+    FleetSettings, Keys, Limits, LinkKeys, Listen, Logins, Member, Proxies, Security,
+    check_etcd_url, check_rack_name, number_racks,
 };
 use candor_process::files;
 use candor_process::say;
@@ -18,6 +19,7 @@ use reqwest::Url;
 const DEFAULT_PORT: u16 = 11000;
 /// Where mail apps look for ManageSieve. Further nodes of the same host take the ports after it.
 pub const SIEVE_PORT: u16 = 4190;
+pub const OPERATOR_TOKEN_FILE: &str = "admin.token";
 const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
 const EXAMPLE: &str = "Example:\n  \
@@ -100,6 +102,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let cluster = Cluster {
         keys: Keys::generate(),
         token_hashes: Default::default(),
+        link_keys: Default::default(),
         databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
         log_mib: LOG_MIB,
         first_racks: number_racks(racks),
@@ -113,7 +116,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
     let ca = certificates::authority_files(&options.out);
     let files = hosts.iter().map(|(id, _)| file_of(*id));
-    let token = options.out.join("admin.token");
+    let token = options.out.join(OPERATOR_TOKEN_FILE);
     let mut files = files.chain([ca.key.clone(), ca.certificate.clone(), token.clone()]);
     if let Some(file) = files.find(|file| file.exists()) {
         let file = file.display();
@@ -124,6 +127,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     certificates::create_authority(&ca)?;
     files::create_private(&token, &format!("{}\n", cluster.keys.admin_token))
         .with_context(|| format!("cannot write {}", token.display()))?;
+    let link_keys = (hosts.iter().map(|(id, _)| (*id, LinkKey::generate()))).collect();
     for (node, host) in hosts {
         let folder = format!("node{node}-tls");
         let earlier = options.hosts[..node.0 as usize - 1].iter();
@@ -146,7 +150,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
-            cluster: cluster.as_given_to(node),
+            cluster: Cluster {
+                link_keys: LinkKeys::given_to(node, &link_keys),
+                ..cluster.as_given_to(node)
+            },
         };
         certificates::equip(&config, &ca, &options.out.join(&folder), &[])?;
         let file = file_of(node);
@@ -167,8 +174,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
          Keep a copy of one file: Candor opens no stored mail without its storage_secret.\n\
          That secret encrypts nothing. Put the data folders on dm-crypt: docs/operating/tls.md.\n\
          LMTP takes mail only from lmtp_networks, in each file.\n\
-         Keep {} off the nodes: only `candor certify` needs it.\n\
-         So too {}, which is for your scripts: a node's own token ends with its removal.\n\
+         Keep {} off the nodes: only `candor certify` and `candor node add` need it.\n\
+         So too {}, for `candor node add` and your scripts: a node's own token ends with its removal.\n\
          Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
         ca.key.display(),
         token.display()

@@ -13,7 +13,7 @@ use candor_tls::{Authority, PairFiles};
 use reqwest::Method;
 
 use super::client::{Client, Target};
-use super::init::{Host, parse_host};
+use super::init::{Host, OPERATOR_TOKEN_FILE, parse_host};
 use super::listeners::{self, host_of};
 use crate::dev::{DEFAULT_DIR, Manifest};
 
@@ -52,9 +52,15 @@ impl Add {
             Some(_) => Some(self.authority(dev_dir.as_deref())?),
             None => None,
         };
-        let (client, member) = (self.target.client()?, self.host.member());
+        let (client, member) = (self.operators_client(&model)?, self.host.member());
         let answer = client.change(Method::POST, &["nodes"], &member).await?;
-        let Added { id, nodes, token } = answer.json().await?;
+        let Added {
+            id,
+            nodes,
+            token,
+            link_key,
+            link_public_keys,
+        } = answer.json().await?;
 
         let mut others = nodes.iter().filter(|(other, _)| **other != id);
         let shares_host =
@@ -86,6 +92,8 @@ impl Add {
             .filter(|it| !first.contains(it))
             .collect();
         config.cluster.members = nodes;
+        config.cluster.link_keys.own = link_key;
+        config.cluster.link_keys.public = link_public_keys;
         if let Some(token) = token {
             config.cluster.keys.admin_token = token.admin_token;
             config.cluster.token_hashes = token.token_hashes;
@@ -114,6 +122,29 @@ impl Add {
         Ok(())
     }
 
+    /// A config has only its node's token. The operator's is given, or lies where `init` wrote it.
+    fn operators_client(&self, model: &Config) -> anyhow::Result<Client> {
+        let client = self.target.client()?;
+        let Some(config) = self.target.config() else {
+            return Ok(client);
+        };
+        let mut tokens = Vec::from_iter(self.target.token().map(str::to_owned));
+        for neighbour in self.ca_key.as_deref().into_iter().chain([config]) {
+            let file = neighbour.with_file_name(OPERATOR_TOKEN_FILE);
+            if file.exists() {
+                let text = candor_text::read_settings(&file);
+                let text = text.with_context(|| format!("cannot read {}", file.display()))?;
+                tokens.push(text.trim().to_owned());
+            }
+        }
+        Ok(
+            match tokens.into_iter().find(|it| model.cluster.is_operators(it)) {
+                Some(token) => client.with_token(token),
+                None => client,
+            },
+        )
+    }
+
     /// Checked before the cluster is changed.
     fn authority(&self, dev_dir: Option<&Path>) -> anyhow::Result<PairFiles> {
         let given = self.ca_key.clone().map(|key| PairFiles {
@@ -132,8 +163,8 @@ pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::
     client.change(Method::DELETE, &path, &removal).await?;
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
-         are. Its own config holds the cluster's secrets, so wipe that. If you cannot, change \
-         `peer_secret`, and `admin_token` too if other configs have the same: see docs/operating/tls.md."
+         are. Its own token and keys now open nothing. But its disks hold mail, and its config holds \
+         secrets that the nodes share, so wipe both. If you cannot, see docs/operating/tls.md."
     ));
     Ok(())
 }

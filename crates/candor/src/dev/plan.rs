@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use candor_archive::Bucket;
-use candor_cluster::Membership;
+use candor_cluster::{LinkKey, Membership};
 use candor_config::DataFolder;
 use candor_config::certificates;
 use candor_config::{
-    Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, Listen, Logins, Member, OPERATOR,
-    Proxies, Security, TlsFiles, number_racks, token_hash,
+    Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, LinkKeys, Listen, Logins, Member,
+    OPERATOR, Proxies, Security, TlsFiles, number_racks, token_hash,
 };
 use candor_process::files::{self, FolderLock};
 use candor_replica::{NodeId, RepairSettings};
@@ -61,6 +61,7 @@ impl Plan {
         let cluster = Cluster {
             keys: identity.keys.clone(),
             token_hashes: Default::default(),
+            link_keys: Default::default(),
             databases: identity.databases,
             first_racks,
             added: changes.added.keys().copied().collect(),
@@ -79,9 +80,12 @@ impl Plan {
         cluster.layout().validate()?;
         let archive = options.archive.table()?;
         let earlier = earlier_configs(dir, listens.keys(), &cluster.keys.admin_token);
+        let link_keys = (listens.keys().map(|&node| (node, link_key_of(dir, node)))).collect();
         // Nodes on other machines know the tokens that `node add` gave, and use their own.
         let given_to = |node| {
             let mut given = cluster.as_given_to(node);
+            given.link_keys = LinkKeys::given_to(node, &link_keys);
+            given.link_keys.public.extend(&changes.link_keys);
             let valid = earlier.values().flat_map(|it| it.valid_tokens(&changes));
             given.token_hashes.extend(valid);
             if let Some(own) = earlier.get(&node) {
@@ -192,6 +196,12 @@ fn earlier_configs<'a>(
         .filter_map(|&node| Some((node, Config::load(&config_file(dir, node)).ok()?.cluster)))
         .filter(|(_, it)| it.lists_own_token() && it.token_hashes.contains(&operators))
         .collect()
+}
+
+/// A node keeps its key, since nodes on other machines know it.
+fn link_key_of(dir: &Path, node: NodeId) -> LinkKey {
+    let earlier = Config::load(&config_file(dir, node)).ok();
+    (earlier.and_then(|it| it.cluster.link_keys.own)).unwrap_or_else(LinkKey::generate)
 }
 
 /// An added node keeps the ports that it was given. `None` if it is on another machine.

@@ -18,6 +18,11 @@ use super::faults::FaultError;
 pub enum ApiError {
     #[error("the admin token is missing or wrong")]
     BadToken,
+    #[error(
+        "only the operator's token adds nodes, and this is node {0}'s. Put admin.token beside \
+         --config or --ca-key, or give it as CANDOR_TOKEN"
+    )]
+    NotOperator(NodeId),
     #[error("{0}")]
     BadRequest(String),
     #[error(transparent)]
@@ -87,6 +92,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = match &self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
+            Self::NotOperator(_) => StatusCode::FORBIDDEN,
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,

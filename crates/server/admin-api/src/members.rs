@@ -6,7 +6,7 @@ use std::ops::Range;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use candor_cluster::{Coordinator, Member, Orders, TokenHash};
+use candor_cluster::{Coordinator, LinkKey, Member, Orders, PublicLinkKey, TokenHash};
 use candor_config::{OPERATOR, check_host_and_port, check_rack_name, new_token, token_hash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -29,6 +29,9 @@ pub struct Added {
     pub nodes: BTreeMap<NodeId, Member>,
     /// Absent if all nodes have the same.
     pub token: Option<OwnToken>,
+    /// Absent if the node was first added without one, since it may be running so.
+    pub link_key: Option<LinkKey>,
+    pub link_public_keys: BTreeSet<PublicLinkKey>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,13 +40,16 @@ pub struct OwnToken {
     pub token_hashes: BTreeSet<TokenHash>,
 }
 
-/// The same request again gives the same id, so one whose answer was lost can be repeated. Once
-/// the node has run, only the operator may: another node would get a token that outlasts its own.
+/// The same request again gives the same id, so one whose answer was lost can be repeated.
+/// Only the operator may ask: a node would get a token and a key that outlast its own.
 pub(super) async fn add(
     State(admin): Shared,
     Extension(Holder(asker)): Extension<Holder>,
     body: Bytes,
 ) -> Result<Json<Added>, ApiError> {
+    if asker != OPERATOR {
+        return Err(ApiError::NotOperator(asker));
+    }
     let (member, overseer): (Member, _) = (parse_body(&body)?, &admin.overseer);
     for address in [&member.peer, &member.admin] {
         check_host_and_port(address).map_err(|why| ApiError::BadRequest(why.into()))?;
@@ -59,17 +65,7 @@ pub(super) async fn add(
         true => random_skip(),
         false => 1,
     };
-    let members = overseer.members();
-    let same = nodes.iter().filter(|id| members.get(id) == Some(&member));
-    for &id in same.filter(|_| asker != OPERATOR) {
-        if !silent.contains(&id) || admin.coordinator.has_admitted(id).await? {
-            return Err(ApiError::Misplaced(format!(
-                "node {id} has the address {}, and has run. If its config is lost, repeat this \
-                 with a copy of --config whose `admin_token` is that of admin.token",
-                member.peer
-            )));
-        }
-    }
+    let link_key = LinkKey::generate();
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
         overseer.learn(&orders.members);
@@ -98,7 +94,10 @@ pub(super) async fn add(
                 next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
             }
         };
-        orders.members.added.insert(id, member.clone());
+        let is_new = orders.members.added.insert(id, member.clone()).is_none();
+        if is_new || orders.members.link_keys.iter().any(|it| it.0 == id) {
+            orders.members.link_keys.insert(link_key.public(id));
+        }
         if let Some(hash) = token.as_ref().map(|it| token_hash(id, it)) {
             let (mut first, reissued) = (overseer.valid_tokens(), &mut orders.members.reissued);
             // This runs again once the change is made, and then knows the new one too.
@@ -121,7 +120,14 @@ pub(super) async fn add(
             token_hashes,
         }
     });
-    Ok(Json(Added { id, nodes, token }))
+    let link_public_keys = host.keyring().public_keys();
+    Ok(Json(Added {
+        id,
+        nodes,
+        token,
+        link_key: (link_public_keys.contains(&link_key.public(id))).then_some(link_key),
+        link_public_keys,
+    }))
 }
 
 /// Whether any of these nodes may know of numbers that the coordinator has forgotten. A node that

@@ -17,6 +17,7 @@ pub use coordinator::{
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};
+pub use links::keyring::{Keyring, LinkKey, PublicLinkKey};
 pub use links::losses::silence_of;
 pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,

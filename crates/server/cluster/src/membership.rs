@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::PublicLinkKey;
+
 /// It only grows, and no id is used twice. So whatever a coordinator or a disk has forgotten comes
 /// back by merging, in any order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,9 @@ pub struct Membership {
     /// A node's first token, and one that it got when it was added again.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub reissued: BTreeSet<(TokenHash, TokenHash)>,
+    /// Of the nodes that were added.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub link_keys: BTreeSet<PublicLinkKey>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -38,7 +43,8 @@ impl Membership {
     /// Returns whether anything was new. An entry that both have stays as it is here.
     pub fn merge(&mut self, other: &Self) -> bool {
         let size = |it: &Self| {
-            it.added.len() + it.removed.len() + it.token_hashes.len() + it.reissued.len()
+            let credentials = it.token_hashes.len() + it.reissued.len() + it.link_keys.len();
+            it.added.len() + it.removed.len() + credentials
         };
         let before = size(self);
         for (&node, member) in &other.added {
@@ -47,6 +53,7 @@ impl Membership {
         self.removed.extend(&other.removed);
         self.token_hashes.extend(other.token_hashes.iter().cloned());
         self.reissued.extend(other.reissued.iter().cloned());
+        self.link_keys.extend(&other.link_keys);
         before != size(self)
     }
 

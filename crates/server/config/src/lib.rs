@@ -7,6 +7,7 @@ pub mod certificates;
 pub mod data_folder;
 mod etcd;
 mod fleet;
+mod link_keys;
 mod proxies;
 mod read;
 mod repair;
@@ -34,6 +35,7 @@ pub use candor_planner::COPIES;
 pub use data_folder::DataFolder;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
 pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_racks};
+pub use link_keys::LinkKeys;
 pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
@@ -90,11 +92,12 @@ pub const NO_STORAGE_SECRET: &str = "there is no `storage_secret`. If this clust
     format 3, its mail has format 2 or older, which this program cannot read; run the Candor that \
     wrote it. Otherwise copy the secret from another node's config. Nothing was changed";
 
-/// The part that is the same on every node, but for the admin token.
+/// The part that is the same on every node, but for the admin token and the link key.
 #[derive(Clone, PartialEq)]
 pub struct Cluster {
     pub keys: Keys,
     pub token_hashes: BTreeSet<TokenHash>,
+    pub link_keys: LinkKeys,
     pub databases: u32,
     pub log_mib: u64,
     pub first_racks: FirstRacks,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
-use candor_cluster::LayoutError;
+use candor_cluster::{LayoutError, LinkKey, PublicLinkKey};
 use candor_replica::NodeId;
 use serde::Deserialize;
 use toml::Spanned;
@@ -97,6 +97,11 @@ struct ClusterTable {
     admin_token: Spanned<String>,
     #[serde(default)]
     token_hashes: BTreeSet<TokenHash>,
+    #[serde(default)]
+    other_peer_secrets: Vec<Spanned<String>>,
+    link_key: Option<Spanned<String>>,
+    #[serde(default)]
+    link_public_keys: BTreeSet<PublicLinkKey>,
 }
 
 #[derive(Deserialize)]
@@ -153,6 +158,7 @@ impl Document {
         let cluster = Cluster {
             keys: self.cluster.keys()?,
             token_hashes: self.cluster.token_hashes.clone(),
+            link_keys: self.cluster.link_keys()?,
             databases: *self.cluster.databases.get_ref(),
             log_mib: within(&self.cluster.log_mib, 1..=MAX_LOG_MIB)?,
             first_racks: self.cluster.first_racks.clone(),
@@ -277,6 +283,15 @@ impl LimitsTable {
 }
 
 impl ClusterTable {
+    fn link_keys(&self) -> Result<LinkKeys, Mistake> {
+        let other_secrets = self.other_peer_secrets.iter().map(hexadecimal);
+        Ok(LinkKeys {
+            own: (self.link_key.as_ref().map(hexadecimal).transpose()?).map(LinkKey),
+            public: self.link_public_keys.clone(),
+            other_peer_secrets: other_secrets.collect::<Result<_, _>>()?,
+        })
+    }
+
     fn keys(&self) -> Result<Keys, Mistake> {
         let token = self.admin_token.get_ref();
         if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {

@@ -65,6 +65,13 @@ fn example() -> Config {
         cluster: Cluster {
             keys: Keys::generate(),
             token_hashes: Default::default(),
+            link_keys: crate::LinkKeys {
+                other_peer_secrets: vec![[3; 32]],
+                ..crate::LinkKeys::given_to(
+                    NodeId(2),
+                    &[(NodeId(2), candor_cluster::LinkKey::generate())].into(),
+                )
+            },
             databases: 6,
             log_mib: 64,
             first_racks: FirstRacks::new(vec![1, 2, 3]),

@@ -45,6 +45,10 @@ impl Cluster {
         (self.token_hashes.iter()).any(|it| *it == token_hash(it.0, own))
     }
 
+    pub fn is_operators(&self, token: &str) -> bool {
+        (self.valid_tokens(&Membership::default())).contains(&token_hash(OPERATOR, token))
+    }
+
     /// The config has the last word on the nodes that it lists. But a token that was given in place
     /// of a listed one counts as long as that does.
     pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {

@@ -64,7 +64,7 @@ scrub_every_seconds = {scrub_every_seconds}
 # While a database has fewer than three sound copies, the others keep its log, in this share of the disk.
 kept_log_percent = {kept_log_percent}
 
-# All that follows is the same on every node, but for the admin token.
+# All that follows is the same on every node, but for the admin token and the link key.
 
 [cluster]
 # These, and the ids of the first nodes, are fixed once the cluster has started.
@@ -76,7 +76,7 @@ log_mib = {log_mib}
 storage_secret = "{storage_secret}"
 peer_secret = "{peer_secret}"
 admin_token = {admin_token}
-{token_hashes}
+{token_hashes}{link_keys}
 {fleet}
 [coordinator]
 {coordinator}{archive}"#,
@@ -118,6 +118,7 @@ admin_token = {admin_token}
             storage_secret = hex::encode(cluster.keys.storage_secret),
             peer_secret = hex::encode(cluster.keys.peer_secret),
             admin_token = quoted(&cluster.keys.admin_token),
+            link_keys = cluster.link_keys.to_toml(),
             token_hashes = token_lines(&cluster.token_hashes),
         );
         for (id, member) in &cluster.members {

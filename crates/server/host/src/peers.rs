@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use candor_archive::UnixMs;
-use candor_cluster::{Lane, LinkHandler};
+use candor_cluster::{Keyring, Lane, LinkHandler};
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Operation};
 use candor_replica::{Input, NodeId};
@@ -72,6 +72,10 @@ impl Drop for Asked<'_> {
 }
 
 impl Host {
+    pub fn keyring(&self) -> &Keyring {
+        self.0.links.keyring()
+    }
+
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
         let (links, lane) = (&self.0.links, frame.lane());
         match frame.is_harmless() {

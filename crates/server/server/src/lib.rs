@@ -145,6 +145,7 @@ async fn serve(
         layout,
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
         secret: config.cluster.secret(),
+        keyring: config.cluster.link_keys.keyring(),
         storage_secret: config.cluster.storage_secret(),
         tls: tls.peers.clone(),
         cache_bytes: memory::for_pages(config.cache_bytes()),

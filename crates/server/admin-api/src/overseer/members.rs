@@ -57,6 +57,8 @@ impl Overseer {
         let host = &self.0.host;
         self.0.membership.send_if_modified(|known| {
             let has_changed = known.merge(news);
+            // Before any node is added, or it could link without its key.
+            host.keyring().add(&known.link_keys);
             known.removed.iter().for_each(|&it| host.remove_node(it));
             (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
             has_changed

@@ -46,6 +46,10 @@ impl Overseer {
         membership.added.extend(added);
         let hashes = cluster.valid_tokens(&membership).into_iter();
         membership.token_hashes = hashes.filter(|it| cluster.added.contains(&it.0)).collect();
+        let link_keys = cluster.link_keys.public.iter().copied();
+        membership.link_keys = link_keys
+            .filter(|it| cluster.added.contains(&it.0))
+            .collect();
         let overseer = Self(Arc::new(Shared {
             host,
             coordinator,

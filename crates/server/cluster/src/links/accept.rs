@@ -78,6 +78,10 @@ impl Port {
         if !stream.may_be(caller.node, self.tls.as_ref()) {
             return Err(HandshakeError::Certificate(caller.node));
         }
+        let Identity {
+            node: me, keyring, ..
+        } = &*self.identity;
+        keyring.accept(stream.stream(), caller.node, *me).await?;
         let (peer, inbox) = self.inboxes.read()[&caller.node].clone();
         let terms = peer.agree_on_terms(stream.stream(), caller.run).await?;
         super::trial::accept(stream.stream()).await?;

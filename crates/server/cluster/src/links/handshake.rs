@@ -4,7 +4,7 @@
 //! dialler  -> hello    with a fresh nonce
 //! acceptor -> hello    with a fresh nonce
 //! dialler  -> proof    keyed BLAKE3 of its role and both hellos
-//! acceptor -> proof    likewise; zeros if the dialler's was wrong
+//! acceptor -> proof    likewise, under the same secret; zeros if the dialler's was wrong
 //! ```
 //!
 //! The acceptor proves last, so that a stranger who connects gets nothing to test guesses against.
@@ -16,6 +16,8 @@ use candor_replica::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::keyring::Keyring;
 
 const MAGIC: [u8; 8] = *b"candorlk";
 const VERSION: u16 = 13;
@@ -44,6 +46,7 @@ pub struct Identity {
     pub node: NodeId,
     pub run: RunId,
     pub secret: Secret,
+    pub keyring: Keyring,
     pub fingerprint: [u8; 32],
 }
 
@@ -87,6 +90,11 @@ pub enum HandshakeError {
     Fingerprint(NodeId),
     #[error("wrong secret: node {0} holds another cluster secret; give all nodes the same")]
     Secret(NodeId),
+    #[error(
+        "the other end has not signed with node {0}'s key, or has refused this node's; compare \
+         `link_public_keys` in both configs, and check that each runs with its own `link_key`"
+    )]
+    LinkKey(NodeId),
     #[error(
         "the other end is not the process that is registered as node {0}, and is shut out; \
          check whether that node's config runs twice, also in a clone of the cluster"
@@ -175,7 +183,7 @@ impl Hello {
 }
 
 #[derive(Clone, Copy)]
-enum Role {
+pub(super) enum Role {
     Dialler,
     Acceptor,
 }
@@ -226,19 +234,24 @@ pub async fn accept(
     if !is_peer(caller.node) {
         return Err(HandshakeError::UnknownNode(caller.node));
     }
-    if read_proof(stream).await? != proof(&me.secret, Role::Dialler, &call, &answer) {
+    let shown = read_proof(stream).await?;
+    let mut secrets = [&me.secret].into_iter().chain(&me.keyring.other_secrets);
+    let Some(secret) = secrets.find(|it| shown == proof(it, Role::Dialler, &call, &answer)) else {
         send(stream, &[0; blake3::OUT_LEN]).await?;
         return Err(HandshakeError::Secret(caller.node));
-    }
+    };
     send(
         stream,
-        proof(&me.secret, Role::Acceptor, &call, &answer).as_bytes(),
+        proof(secret, Role::Acceptor, &call, &answer).as_bytes(),
     )
     .await?;
     Ok(caller)
 }
 
-async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+pub(super) async fn send(
+    stream: &mut (impl AsyncWrite + Unpin + ?Sized),
+    bytes: &[u8],
+) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }
@@ -249,7 +262,7 @@ async fn read_proof(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<blake3:
     Ok(bytes.into())
 }
 
-fn random<const LENGTH: usize>() -> [u8; LENGTH] {
+pub(super) fn random<const LENGTH: usize>() -> [u8; LENGTH] {
     let mut bytes = [0; LENGTH];
     getrandom::fill(&mut bytes).expect("the operating system supplies random bytes");
     bytes

@@ -7,6 +7,7 @@ mod accept;
 pub(crate) mod credentials;
 pub(crate) mod framing;
 pub(crate) mod handshake;
+pub(crate) mod keyring;
 mod lane;
 pub(crate) mod losses;
 mod peer;
@@ -33,6 +34,7 @@ use crate::admission::{Credential, Roster};
 pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
 use handshake::{Identity, RunId};
+use keyring::Keyring;
 pub use lane::Lane;
 pub use lane::after_ready_tasks;
 use peer::PeerTask;
@@ -48,6 +50,7 @@ pub struct LinkSettings {
     /// Each peer's `host:port`. An entry for `me` is ignored.
     pub peers: BTreeMap<NodeId, String>,
     pub secret: Secret,
+    pub keyring: Keyring,
     /// A hash of the cluster's id and layout. Nodes that disagree on it refuse each other.
     pub fingerprint: [u8; 32],
     /// All nodes use it, or none does.
@@ -129,6 +132,7 @@ impl Links {
                 node: settings.me,
                 run: RunId::fresh(),
                 secret: settings.secret,
+                keyring: settings.keyring,
                 fingerprint: settings.fingerprint,
             }),
         }
@@ -205,6 +209,10 @@ impl Links {
     pub fn packets(&self, node: NodeId) -> Option<PacketCounts> {
         let sockets = self.peers.read().get(&node)?.sockets.lock().upgrade()?;
         Some(losses::count_packets(&sockets).unwrap_or_default())
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.identity.keyring
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

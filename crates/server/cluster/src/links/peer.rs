@@ -133,6 +133,10 @@ impl PeerTask {
             let (stream, node) = (self.connect(purpose).await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            let Identity {
+                node: me, keyring, ..
+            } = &*self.identity;
+            keyring.dial(wire.stream(), *me, node).await?;
             *self.peer.dialled.lock() = Some(run);
             let terms = self.peer.agree_on_terms(wire.stream(), run).await?;
             trial::dial(wire.stream()).await?;

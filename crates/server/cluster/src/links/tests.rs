@@ -24,6 +24,7 @@ fn node(id: u32) -> Identity {
         node: NodeId(id),
         run: RunId::fresh(),
         secret: Secret([1; 32]),
+        keyring: Default::default(),
         fingerprint: [2; 32],
     }
 }
@@ -72,6 +73,17 @@ async fn each_end_learns_the_others_run() {
             purpose: PURPOSE
         }
     );
+}
+
+#[tokio::test]
+async fn an_acceptor_takes_its_other_secret_and_no_third() {
+    let mut two = node(2);
+    two.keyring.other_secrets.push(Secret([5; 32]));
+    for (byte, is_taken) in [(1, true), (5, true), (6, false)] {
+        let secret = Secret([byte; 32]);
+        let (dialled, accepted) = shake(&Identity { secret, ..node(1) }, &two, |_, _| {}).await;
+        assert_eq!([dialled.is_ok(), accepted.is_ok()], [is_taken; 2]);
+    }
 }
 
 #[tokio::test]

@@ -122,6 +122,7 @@ pub fn settings(me: NodeId, peer_address: SocketAddr) -> LinkSettings {
         roster: Default::default(),
         peers,
         secret: Secret([1; 32]),
+        keyring: Default::default(),
         fingerprint: [2; 32],
     }
 }

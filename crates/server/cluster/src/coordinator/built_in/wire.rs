@@ -88,6 +88,7 @@ fn identity(secret: &Secret) -> Identity {
         node: ANYONE,
         run: RunId::fresh(),
         secret: secret.clone(),
+        keyring: Default::default(),
         fingerprint: blake3::hash(PROTOCOL).into(),
     }
 }

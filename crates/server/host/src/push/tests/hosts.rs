@@ -74,6 +74,7 @@ impl Rig {
                 layout: layout.clone(),
                 peers,
                 secret: SECRET,
+                keyring: Default::default(),
                 storage_secret: candor_cluster::StorageSecret([8; 32]),
                 tls: None,
                 cache_bytes: 8 << 20,
