@@ -1,4 +1,4 @@
-//! Reaches whichever of a name's addresses answers. Every outgoing TCP connection to a name starts here.
+//! Reaches whichever of a name's addresses answers.
 
 mod destination;
 mod race;

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use candor_dial::Destination;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -66,7 +67,8 @@ impl Relay {
     pub(super) async fn send(&self, letter: &Letter<'_>) -> Result<(), Failure> {
         let place = async { self.connections.acquire().await.map_err(io::Error::other) };
         let _place = within(CONNECT_TIMEOUT, place).await?;
-        let stream = within(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?;
+        let relay = Destination::new(self.address.clone());
+        let stream = within(CONNECT_TIMEOUT, relay.connect()).await?;
         stream.set_nodelay(true)?;
         let mut connection = Connection(BufReader::new(stream));
         within(STAGE_TIMEOUT, async {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use candor_dial::Destination;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, Stream, in_time};
@@ -45,7 +45,8 @@ pub(super) type Capabilities = BTreeSet<String>;
 
 impl Server {
     pub(super) async fn connect(&self) -> Result<(Connection, Capabilities)> {
-        let stream = in_time(TcpStream::connect((self.host.as_str(), self.port))).await?;
+        let source = Destination::new(format!("{}:{}", self.host, self.port));
+        let stream = in_time(source.connect()).await?;
         stream.set_nodelay(true)?;
         if self.security == Security::Tls {
             return greet(self.shake_hands(Box::new(stream)).await?).await;
