@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use candor_mail::Uses;
+use candor_mail::uid_validity_lift;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
 use candor_mail::{BatchMessage, Incarnation, NewBatch, Opened, Packed, UidValidity};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UploadId};
@@ -229,12 +230,9 @@ pub(super) fn validity(
         (_, Answer::Opened(Opened { folder, .. })) => (place, Some(folder.id), folder.uid_validity),
         _ => return None,
     };
-    let (timeline, inbox) = login.map_or((0, 0), |it| (it.timeline().0, it.inbox().0));
-    // An INBOX above the timeline was made in it, or else a wrong clock has set the timeline back.
-    let shift = match timeline < inbox && inbox <= validity.0 {
-        true => 0,
-        false => timeline.wrapping_sub(inbox),
-    };
+    let shift = login.map_or(0, |it| {
+        uid_validity_lift(it.timeline()).wrapping_sub(uid_validity_lift(it.created_in()))
+    });
     let validity = Some(UidValidity(validity.0.wrapping_sub(shift)));
     Some(Numbers {
         place,

@@ -6,6 +6,8 @@ use candor_tree::Tree;
 use crate::account::directory;
 use crate::account::mailbox::Mailbox;
 use crate::account::{access, disk_space, graveyard};
+use crate::folder::folders::id_after;
+use crate::folder::validity;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
@@ -14,7 +16,7 @@ use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Qu
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
 pub(crate) const MAX_HASH_BYTES: usize = 512;
-/// A clock that is far ahead must not use up the UIDVALIDITYs.
+/// Neither a clock that is far ahead nor a transfer may use up the UIDVALIDITYs.
 pub(crate) const MAX_SEED: u64 = 3 << 30;
 /// So many ids are skipped if the count of the folders that an account has ever had is lost.
 pub(crate) const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
@@ -49,6 +51,7 @@ pub(crate) fn create(
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),
+                validity_stamp: Some(now.timeline),
             };
             directory::put(pages, address, &listing)?;
             created += 1;
@@ -57,30 +60,17 @@ pub(crate) fn create(
     Ok(created)
 }
 
-pub(crate) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderId> {
-    // The clock only makes it unlikely that another server has used the number for this address.
-    let inbox = crate::folder::folders::id_after(graveyard::highest_folder(pages)?)?;
-    let seed = now.unix_seconds.min(MAX_SEED) as u32;
-    // An earlier timeline may have had an account of this name.
-    let floor = seed.max(now.timeline.0);
-    let burier = graveyard::timeline_of_highest(pages)?;
-    // An earlier release did not say which timeline buried an id. One so near the epoch is most
-    // likely this one's. If not, the other has hardly counted on as far as this skips.
-    let near_epoch = now.timeline.0..now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 8);
-    if burier.is_none() && now.timeline != Epoch(0) && near_epoch.contains(&(inbox.0 - 1)) {
-        let clear = now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 4);
-        return Ok(FolderId(clear.max(floor)));
+/// Above the ids and UIDVALIDITYs that any address has had, in this timeline or an earlier one.
+pub(crate) fn next_inbox(pages: &mut dyn WritePages, now: Time) -> Result<FolderId> {
+    if graveyard::highest_folder(pages)? == FolderId(0) {
+        // Any start would do. This one makes it unlikely that another server has used the numbers.
+        let start = now.unix_seconds.clamp(2, MAX_SEED) as u32;
+        graveyard::bury(pages, None, FolderId(start - 1), Epoch(0))?;
     }
-    // The next timeline must start well above this id, and no earlier one may have given it out.
-    // Beyond the clocks, `validity` sees to both.
-    let leeway = match burier.unwrap_or(Epoch(0)) == now.timeline {
-        true => Epoch::TIMELINE_GAP / 2,
-        false => 0,
-    };
-    if inbox.0 >= floor.saturating_add(leeway) {
-        return Ok(FolderId(inbox.0.max(graveyard::ABOVE_ANY_FOLDER as u32)));
-    }
-    Ok(FolderId(inbox.0.max(floor)))
+    let highest = graveyard::highest_folder(pages)?.0;
+    id_after(FolderId(
+        highest.saturating_add(validity::lift(now.timeline)),
+    ))
 }
 
 pub(crate) fn set_password(
@@ -175,10 +165,7 @@ pub(crate) fn delete(
         .max(now.unix_seconds.min(MAX_SEED) as u32);
     let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
-    let validity = match listing.is_beyond_clocks() {
-        true => UidValidity(last),
-        false => listing.validity(UidValidity(last), now.timeline),
-    };
+    let validity = listing.validity(UidValidity(last), now.timeline);
     let tree = listing.root.map(Tree::at);
     if let Some(tree) = tree {
         disk_space::release_all(pages, tree)?;

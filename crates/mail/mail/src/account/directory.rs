@@ -21,6 +21,7 @@ impl Listing {
         Incarnation {
             timeline,
             inbox: self.inbox,
+            created_in: self.timeline,
             password_changes: self.password_changes,
         }
     }

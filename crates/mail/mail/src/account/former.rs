@@ -79,7 +79,7 @@ pub(crate) fn revive(
     let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
     let was = Life {
         inbox: was.inbox,
-        created_in: was.timeline,
+        created_in: was.created_in,
     };
     let is_in_line = |account: &Life| former.as_ref().is_some_and(|it| it.has(account));
     match present.as_ref().map(Life::of) {

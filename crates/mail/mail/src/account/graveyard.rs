@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key            value
-//! 0              the highest FolderId that any of them had, any that `former` does not know, and a timeline
+//! 0              the highest FolderId that any of them had, less the lift, and any that `former` does not know
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
 //! 21 and 22      see `outbox::schedule`
@@ -13,6 +13,7 @@ use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
 
 use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
+use crate::folder::validity;
 use crate::job::meter::WriteMeter;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
@@ -28,17 +29,11 @@ const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
 /// No clock and no transfer starts ids above `MAX_SEED`, and only new folders count on from there.
-pub(crate) const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
+const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
 
 pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
     Ok(highest.map_or(FolderId(0), |it| it.folder))
-}
-
-/// If it is not the present one, a timeline that was given up may have counted on from that id.
-pub(crate) fn timeline_of_highest(pages: &mut dyn ReadPages) -> Result<Option<Epoch>> {
-    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
-    Ok(highest.and_then(|it| it.timeline))
 }
 
 /// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.
@@ -81,7 +76,6 @@ fn doubt_all(pages: &mut dyn WritePages, folder: FolderId) -> Result<()> {
     let highest = Highest {
         folder,
         forgotten: Some(FolderId(u32::MAX)),
-        timeline: None,
     };
     records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     back_up(pages)
@@ -93,11 +87,11 @@ pub(crate) fn bury(
     last_folder: FolderId,
     timeline: Epoch,
 ) -> Result<()> {
+    let last_folder = FolderId(last_folder.0.saturating_sub(validity::lift(timeline)));
     if last_folder.0 > highest_folder(pages)?.0 {
         let highest = Highest {
             folder: last_folder,
             forgotten: Some(highest_forgotten(pages)?),
-            timeline: Some(timeline),
         };
         records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     }

@@ -36,6 +36,7 @@ pub struct FolderId(pub u32);
 pub struct Incarnation {
     /// A new account's INBOX has a higher id than any folder of a deleted one.
     pub(crate) inbox: FolderId,
+    pub(crate) created_in: Epoch,
     pub(crate) password_changes: u32,
     pub(crate) timeline: Epoch,
 }
@@ -43,6 +44,11 @@ pub struct Incarnation {
 impl Incarnation {
     pub fn inbox(&self) -> FolderId {
         self.inbox
+    }
+
+    /// The timeline in which the account was created.
+    pub fn created_in(&self) -> Epoch {
+        self.created_in
     }
 
     pub fn timeline(&self) -> Epoch {

@@ -44,7 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Clock {
     /// Never goes back.
     pub monotonic: Duration,
-    /// Used only to seed UIDVALIDITY.
+    /// Used only to start a database's UIDVALIDITYs, and to move them on after a loss.
     pub unix_seconds: u64,
 }
 

@@ -1,26 +1,27 @@
 //! UIDVALIDITY.
 //!
-//! In the timeline in which an account was created, a folder's UIDVALIDITY equals its id. A forced
-//! activation may give up UIDs and MODSEQs that clients have seen, so in each later timeline the
-//! account's folders count up from the timeline's first epoch instead. That is above the time of
-//! the activation, and above the last timeline's, by `Epoch::TIMELINE_GAP` at least.
+//! An account counts its values up in `Header::last_folder`, and each folder stores its own: its id,
+//! or what a rename or a transfer gave it. They are *stamped* with the timeline in which the account
+//! was created, and there they are shown as they are.
 //!
-//! A folder that a transfer filled has its source's UIDVALIDITY in place of its id. A later timeline
-//! shifts that by as much as it does the ids. The same goes for one that a rename has raised.
-//!
-//! After a loss, or if they would be far ahead, ids lie beyond any clock and any timeline's epoch. Each
-//! timeline shifts all such accounts alike, its own too, since one that was given up may have had their ids.
-//!
-//! Nothing is written for this. The log says which timeline it is in, on every copy alike.
+//! A new timeline may give up UIDs and MODSEQs that clients have seen, and with them any record of
+//! the values that were given out. So a value is shown raised by as much as the timeline's [`lift`]
+//! is above the stamp's. Each timeline's lift is well above those of all before it, given up or not.
+//! That takes no write and no clock: the log says which timeline it is in, on every copy alike.
 
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages};
 
 use crate::account::directory;
-use crate::account::graveyard::ABOVE_ANY_FOLDER;
 use crate::job::Result;
 use crate::schema::{FolderState, Listing};
 use crate::{Address, Answer, UidValidity};
+
+/// Timelines are `Epoch::TIMELINE_GAP` apart, so this leaves each of them 524,288 values for an
+/// address. It takes an eighth of all values at most, and the rest are free for transfers.
+pub fn lift(timeline: Epoch) -> u32 {
+    timeline.0 / 8
+}
 
 impl Listing {
     pub fn validity(&self, original: UidValidity, timeline: Epoch) -> UidValidity {
@@ -32,16 +33,13 @@ impl Listing {
         UidValidity(shown.0.wrapping_sub(self.shift(timeline)))
     }
 
-    pub fn is_beyond_clocks(&self) -> bool {
-        u64::from(self.inbox.0) >= ABOVE_ANY_FOLDER
-    }
-
     fn shift(&self, timeline: Epoch) -> u32 {
-        match self.timeline == timeline {
+        match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,
-            _ if self.is_beyond_clocks() => timeline.0 / 8,
-            true => 0,
-            false => timeline.0.wrapping_sub(self.inbox.0),
+            Some(stamp) => lift(timeline).wrapping_sub(lift(stamp)),
+            // An account of level 1 keeps the rule by which its values have been shown so far.
+            None if self.timeline == timeline => 0,
+            None => timeline.0.wrapping_sub(self.inbox.0),
         }
     }
 }

@@ -67,6 +67,10 @@ impl Renaming {
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
         let (tree, family) = (mailbox.tree()?, NameList::Folders.family(&self.from));
         let (mut past, mut progress) = (Past::read(pages, tree)?, Progress::Done);
+        if past.spent.is_doubtful {
+            // Folders went before there was any record of their names.
+            (past.vacated.floor).get_or_insert(mailbox.header.last_folder.0);
+        }
         while let Some(key) = records::first_key(pages, tree, family.clone())? {
             if pages.is_spent() {
                 progress = Progress::More;
@@ -91,15 +95,15 @@ impl Renaming {
         id: FolderId,
         (old, new): (&str, &str),
     ) -> Result<()> {
-        let (tree, from, to) = (mailbox.tree()?, &*self.from, &*self.to);
+        let tree = mailbox.tree()?;
         let before: FolderState = records::require(pages, tree, &keys::folder(id))?;
-        past.note_parting(pages, tree, (old, &before), (from, Some(to)))?;
+        past.note_parting(pages, tree, (old, &before))?;
         let (mut folder, mut fresh) = (before, None);
         // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
         let own = validity::original(&before);
         let (vacated, has_parted) = (&past.vacated, past.has_parted);
-        if (is_shared || vacated.bars(pages, tree, new, (from, to), &before, has_parted)?)
+        if (is_shared || vacated.bars(pages, tree, new, &before, has_parted)?)
             && let Ok(next) = id_after(mailbox.header.last_folder)
         {
             (mailbox.header.last_folder, fresh) = (next, Some(UidValidity(next.0)));

@@ -148,10 +148,13 @@ record! {
         3 => is_doubtful: bool,
     }
 
+    /// The names that folders have given up.
     #[derive(Default)]
     struct Vacated {
+        /// How many have a key.
         1 => keyed: u32,
-        2 => overflow: Overflow,
+        /// The highest UIDVALIDITY that any other may have had.
+        3 => floor: Option<u32>,
     }
 
     /// What the key of a name that was given up holds.
@@ -159,21 +162,6 @@ record! {
         1 => highest: u32,
         /// The folder that left last, if a transfer filled it or it has no rank. `highest` does not say which it was.
         2 => last: Option<(FolderId, UidValidity)>,
-    }
-
-    #[derive(Default)]
-    struct Overflow {
-        /// The oldest is first.
-        1 => departures: Vec<Departure>,
-        /// The highest of those that have been dropped. It holds for every name.
-        2 => floor: Option<u32>,
-    }
-
-    struct Departure {
-        1 => from: u32,
-        /// Of a rename. Then it stands for the names under `from` too.
-        2 => to: Option<u32>,
-        3 => highest: u32,
     }
 }
 

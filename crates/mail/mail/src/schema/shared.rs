@@ -17,15 +17,16 @@ record! {
         /// The one in which the account was created.
         5 => timeline: Epoch,
         6 => access: Access,
+        /// The timeline in which its UIDVALIDITYs are shown as they are stored. See `validity`.
+        7 => validity_stamp: Option<Epoch>,
     }
 
     /// Of all deleted accounts.
     struct Highest {
+        /// With any later timeline's lift, it is no lower than their ids and UIDVALIDITYs.
         1 => folder: FolderId,
         /// Absent if an earlier release wrote this, which remembered nothing else of an account.
         2 => forgotten: Option<FolderId>,
-        /// The one that buried `folder`, if that is known.
-        3 => timeline: Option<Epoch>,
     }
 
     /// What an address remembers of the account that was last deleted there.

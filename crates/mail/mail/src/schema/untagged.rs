@@ -16,6 +16,8 @@ use crate::{TransferId, Uid, UidSet, UidValidity, UploadId, Uses};
 const ABSENT: &[u8] = &[0, 2];
 /// Comes before a listing's access.
 const ACCESS_MARK: u8 = 1;
+/// From this id on, an account's UIDVALIDITYs were shown with the whole lift of the timeline.
+const FIRST_LIFTED_ID: u32 = (3 << 30) + (1 << 28);
 
 impl Reader<'_> {
     /// A field at the end of a record, which takes no bytes if it is absent.
@@ -152,21 +154,27 @@ layouts! {
         Ok(Run { run, settled_below })
     })?);
     (Epoch, FolderId) = |from| (Epoch(from.take()?), FolderId(from.take()?));
-    Listing = |from| Self {
-        account: from.account()?,
-        inbox: FolderId(from.take()?),
-        root: from.take::<Option<_>>()?.map(PageId),
-        password_changes: from.take()?,
-        timeline: Epoch(from.take()?),
-        access: from.last(|from| match from.take()? {
-            ACCESS_MARK => from.access(),
-            _ => Err(Unreadable::Malformed),
-        })?.unwrap_or_default(),
+    Listing = |from| {
+        let (account, inbox) = (from.account()?, from.take()?);
+        Self {
+            account,
+            inbox: FolderId(inbox),
+            root: from.take::<Option<_>>()?.map(PageId),
+            password_changes: from.take()?,
+            timeline: Epoch(from.take()?),
+            access: from.last(|from| match from.take()? {
+                ACCESS_MARK => from.access(),
+                _ => Err(Unreadable::Malformed),
+            })?.unwrap_or_default(),
+            validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
+        }
     };
-    Highest = |from| Self {
-        folder: FolderId(from.take()?),
-        forgotten: from.last(|from| from.take().map(FolderId))?,
-        timeline: from.last(|from| from.take().map(Epoch))?,
+    Highest = |from| {
+        let folder = FolderId(from.take()?);
+        let forgotten = from.last(|from| from.take().map(FolderId))?;
+        // The timeline that buried it.
+        from.last(Reader::take::<u32>)?;
+        Self { folder, forgotten }
     };
     Former = |from| Self {
         line: from.list(|from| {
@@ -235,15 +243,12 @@ layouts! {
         timeline: from.take::<Option<_>>()?.map(Epoch),
         has_parted: from.take()?,
         restorer: from.take::<Option<_>>()?.map(TransferId),
-        vacated: Vacated {
-            keyed: from.take()?,
-            overflow: Overflow {
-                departures: from.list(|from| {
-                    let (from, to, highest) = from.take()?;
-                    Ok(Departure { from, to, highest })
-                })?,
-                floor: from.take()?,
-            },
+        vacated: {
+            let keyed = from.take()?;
+            // Of each name without a key: its hash, that of its new name, and its highest value.
+            let departures: Vec<(u32, Option<u32>, u32)> = from.take()?;
+            let highest = departures.into_iter().map(|it| it.2).max();
+            Vacated { keyed, floor: highest.max(from.take()?) }
         },
     };
     Left = |from| Self {

@@ -19,5 +19,6 @@ mod revivals;
 mod skips;
 mod space;
 pub(crate) mod support;
+mod timelines;
 mod transfers;
 mod validities;

@@ -237,7 +237,9 @@ fn a_forced_activation_raises_kept_validities_but_not_those_brought_later() {
     lone.transfer(INBOX, KEPT);
     lone.transfer("Work", UidValidity(KEPT.0 + 1));
     lone.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
-    let shifted = [INBOX, "Work"].map(|name| lone.validity(name).0 - Epoch::TIMELINE_GAP);
+    let lift = uid_validity_lift(lone.time().timeline);
+    assert!(lift >= Epoch::TIMELINE_GAP);
+    let shifted = [INBOX, "Work"].map(|name| lone.validity(name).0 - lift);
     assert_eq!(shifted, [KEPT.0, KEPT.0 + 1]);
     assert!(is_invalid(lone.begin(SECOND, INBOX, KEPT)));
     lone.transfer("Vouched", UidValidity(7));

@@ -102,9 +102,7 @@ fn a_folder_that_an_earlier_release_deleted_or_renamed_does_not_get_its_validity
     }
 }
 
-// Known issue, expected to fail: an earlier release left no trace of the names that were given up.
 #[test]
-#[should_panic(expected = "the name's UIDVALIDITY fell")]
 fn a_rename_onto_a_name_that_an_earlier_release_freed_raises_its_validity() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, create_folder("older"));

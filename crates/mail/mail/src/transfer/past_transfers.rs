@@ -82,13 +82,12 @@ impl Past {
         self.spent
     }
 
-    /// Before a folder gives up its `name`, in the deletion of `from` or in its rename.
+    /// Before a folder gives up its `name`.
     pub fn note_parting(
         &mut self,
         pages: &mut dyn WritePages,
         tree: Tree,
         (name, folder): (&str, &FolderState),
-        (from, to): (&str, Option<&str>),
     ) -> Result<()> {
         let own = validity::original(folder);
         self.has_parted |= folder.origin.is_some();
@@ -97,7 +96,7 @@ impl Past {
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
         }
-        self.vacated.note(pages, tree, name, (from, to), folder)
+        self.vacated.note(pages, tree, name, folder)
     }
 
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {

@@ -231,9 +231,12 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
             panic!("no mail is taken");
         };
         assert!(uid_validity.0 > SOURCE.0);
-        // Where ids start if the highest is known, and far ahead of the clock.
-        assert!(uid_validity.0 >= 13 << 28, "{uid_validity:?}");
-        assert_eq!(uid_validity.0 == 13 << 28, lost.len() == 1);
+        match lost.len() {
+            // The highest is known. The folder "Old" had the id after it.
+            1 => assert_eq!(uid_validity.0, SOURCE.0 + 2),
+            // Above all that a transfer can have brought.
+            _ => assert!(uid_validity.0 > 13 << 28, "{uid_validity:?}"),
+        }
         assert_ne!(fill(&mut trio, SOURCE), SOURCE);
     }
 }
