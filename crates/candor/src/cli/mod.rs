@@ -46,7 +46,7 @@ use client::Target;
 #[derive(Parser)]
 #[command(
     name = "candor",
-    version,
+    version = concat!(env!("CARGO_PKG_VERSION"), " (commit ", env!("BUILT_FROM_COMMIT"), ")"),
     after_help = "Start with `candor drill` or `candor dev`.\n\n\
                   Exit codes: 0 done, 1 failed, 2 bad usage, 3 `verify` found damage that remains.\n\
                   CANDOR_LOG sets what a node logs, for example to `debug`."

@@ -89,8 +89,9 @@ pub struct Limits {
 
 /// Said of settings that lack a storage secret, after the name of the file.
 pub const NO_STORAGE_SECRET: &str = "there is no `storage_secret`. If this cluster was made before \
-    format 3, its mail has format 2 or older, which this program cannot read; run the Candor that \
-    wrote it. Otherwise copy the secret from another node's config. Nothing was changed";
+    format 3, its mail has format 2 or older, which this program cannot read. Run the Candor that \
+    wrote it, make a new cluster beside it, and copy each account over with `candor migrate \
+    ADDRESS --from imap://OLD-NODE`. Otherwise copy the secret from another node's config. Nothing was changed";
 
 /// The part that is the same on every node, but for the admin token and the link key.
 #[derive(Clone, PartialEq)]
