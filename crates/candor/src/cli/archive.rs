@@ -68,7 +68,9 @@ pub struct ArchiveDamaged(u64);
 impl Source {
     pub async fn open(&self, url: &str, at: UnixMs) -> anyhow::Result<History> {
         let key = read_archive_key(self.archive_key.as_deref())?;
-        Ok(History::choose(Bucket::open(url)?, key, self.history.as_deref(), at).await?)
+        // A wrong URL fails at once.
+        let history = History::choose(Bucket::open(url)?, key, self.history.as_deref(), at).await?;
+        Ok(history.through(Bucket::open_with_backoff(url)?))
     }
 }
 

@@ -31,6 +31,11 @@ pub enum Command {
         // journal/forced-activation.md.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Go on though the archive is away, and cannot tell of earlier forcings
+        // Ends the wait during an outage of the archive. Off, since the new timeline may rank below
+        // an archived one. Give it if the database was never forced on: journal/archive-identity.md.
+        #[arg(long)]
+        without_archive: bool,
     },
     /// Say that no account is missing after a forced activation or a restore. Until then, mail for
     /// unknown addresses gets "try again" and does not bounce
@@ -57,7 +62,7 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let (mut databases, all, accept_data_loss) = match self {
+        let (mut databases, all, request) = match self {
             Self::Move(arguments) => return arguments.run(client).await,
             Self::ConfirmAccounts { databases, .. } => {
                 return super::doubt::confirm(client, databases).await;
@@ -73,7 +78,15 @@ impl Command {
                 databases,
                 all,
                 accept_data_loss,
-            } => (databases, all, accept_data_loss),
+                without_archive,
+            } => (
+                databases,
+                all,
+                ForceActivate {
+                    accept_data_loss,
+                    without_archive,
+                },
+            ),
         };
         if all {
             let status: ClusterStatus = client.read(&["status"], &()).await?;
@@ -85,7 +98,7 @@ impl Command {
         }
         let force = async |id: u32| {
             let path = ["databases", &id.to_string(), "force-activate"];
-            (client.run_chore_with(&path, &ForceActivate { accept_data_loss })).await
+            (client.run_chore_with(&path, &request)).await
         };
         let mut reports = stream::iter(databases).map(force).buffered(FORCED_AT_ONCE);
         let mut failures = Vec::new();
@@ -99,7 +112,7 @@ impl Command {
             bail!(failures.join("\n"));
         }
         ensure!(
-            accept_data_loss,
+            request.accept_data_loss,
             "nothing was changed. If the missing data cannot be brought back, run this again with \
              --accept-data-loss"
         );

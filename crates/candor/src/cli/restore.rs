@@ -204,6 +204,11 @@ fn tell(database: DatabaseId, restored: &Restored) {
             "  the archive is complete up to {until}, and lacks whatever was saved later"
         ));
     }
+    if restored.has_changes_in_doubt {
+        say(
+            "  it ends with changes that an active had logged when it died. They may not have been confirmed",
+        );
+    }
     (restored.damaged.iter())
         .for_each(|damaged| say(format_args!("  {damaged}, and was not used")));
     if let Some(cause) = &restored.cut_short_by {

@@ -9,7 +9,7 @@ use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_replica::{Loss, NodeId};
 use candor_store::Epoch;
-use futures_util::future::{join, join_all, try_join_all};
+use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -26,6 +26,9 @@ pub struct ForceActivate {
     /// Without it, nothing is changed.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// Go on though the archive cannot tell of earlier forcings.
+    #[serde(default)]
+    pub without_archive: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,10 +55,21 @@ pub(super) async fn run(
     body: Bytes,
 ) -> Result<Json<ForceReport>, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    let ForceActivate { accept_data_loss } = parse_body(&body)?;
+    let ForceActivate {
+        accept_data_loss,
+        without_archive,
+    } = parse_body(&body)?;
     let mut report = assess(host, database).await?;
     if accept_data_loss {
-        report.activated = Some(activate(host, database, &report.loss).await?);
+        let floor = host.archived_timeline(database).await;
+        let floor = floor.or(without_archive.then_some(Epoch(0))).ok_or_else(|| {
+            ApiError::CannotForce(format!(
+                "the archive does not answer or is not mounted, so database {database} could get a \
+                 lower timeline than one that is archived, and restores would give that one's mail. \
+                 Bring the archive back, or add --without-archive"
+            ))
+        })?;
+        report.activated = Some(activate(host, database, &report.loss, floor).await?);
     }
     Ok(Json(report))
 }
@@ -89,16 +103,20 @@ async fn assess(host: &Host, database: DatabaseId) -> Result<ForceReport, ApiErr
     })
 }
 
-async fn activate(host: &Host, database: DatabaseId, loss: &Loss) -> Result<Activated, ApiError> {
+async fn activate(
+    host: &Host,
+    database: DatabaseId,
+    loss: &Loss,
+    floor: Epoch,
+) -> Result<Activated, ApiError> {
     let keep = async |&node: &NodeId| match host.keep_evidence(node, database, loss).await {
         Ok(path) => Ok(path.map(|path| (node, path))),
         Err(why) => Err(ApiError::CannotForce(format!(
             "node {node} could not keep what database {database} would give up: {why}"
         ))),
     };
-    let keeping = try_join_all(loss.with_evidence.iter().map(keep));
-    let (evidence, floor) = join(keeping, host.archived_timeline(database)).await;
-    let evidence = evidence?.into_iter().flatten().collect();
+    let evidence = try_join_all(loss.with_evidence.iter().map(keep)).await?;
+    let evidence = evidence.into_iter().flatten().collect();
     join_all((loss.answering.iter()).map(|&node| host.force(node, database, loss, floor))).await;
     let ordered = Instant::now();
     while ordered.elapsed() < ACTIVATION_TIMEOUT {

@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::{ArchiveError, Flaw, Result, UnixMs};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The uploader and repair have loops of their own around these.
 const S3_RETRIES: usize = 2;
+const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(50);
 /// Several times the largest that is written: the manifest of a database of 2 TB.
 const MAX_OBJECT_BYTES: u64 = 64 << 20;
 
@@ -57,6 +59,15 @@ pub(crate) struct Listing {
 impl Bucket {
     /// Makes no request. S3's endpoint, region and credentials come from the `AWS_` variables.
     pub fn open(url: &str) -> Result<Self> {
+        Self::open_with_retries(url, S3_RETRIES)
+    }
+
+    /// For long work that a failure would undo: it backs off for as long as a request may take.
+    pub fn open_with_backoff(url: &str) -> Result<Self> {
+        Self::open_with_retries(url, usize::MAX)
+    }
+
+    fn open_with_retries(url: &str, max_retries: usize) -> Result<Self> {
         let bad = || ArchiveError::BadUrl(url.to_owned());
         let under = |prefix: &str| Path::parse(prefix).map_err(|_| bad());
         if let Some(folder) = Self::folder_of(url) {
@@ -73,8 +84,8 @@ impl Bucket {
         // It fails only if there is one already.
         _ = Arc::unwrap_or_clone(candor_tls::provider()).install_default();
         let retry = RetryConfig {
-            max_retries: S3_RETRIES,
-            retry_timeout: REQUEST_TIMEOUT,
+            max_retries,
+            retry_timeout: S3_RETRY_TIMEOUT,
             ..RetryConfig::default()
         };
         // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.

@@ -112,6 +112,11 @@ impl History {
         Ok(chosen)
     }
 
+    /// The same history, read through another client.
+    pub fn through(&self, bucket: Bucket) -> Self {
+        Self::new(bucket, self.0.key.clone(), self.description().clone())
+    }
+
     pub fn description(&self) -> &Description {
         &self.0.description
     }

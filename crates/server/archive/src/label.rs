@@ -5,6 +5,8 @@
 //! cluster has another coordinator.
 
 use bytes::Bytes;
+use candor_disk::DatabaseId;
+use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -142,6 +144,20 @@ impl History {
             ) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// The newest that the archive has. It fails unless the URL leads to an archive of this cluster.
+    pub async fn newest_archived_timeline(&self, database: DatabaseId) -> Result<Epoch> {
+        self.refuse_other_files().await?;
+        if self.described().await?.is_none() {
+            return Err(self.mismatch(Mismatch::NotBegun));
+        }
+        Ok(self
+            .timelines(database)
+            .await?
+            .first()
+            .copied()
+            .unwrap_or(Epoch(0)))
     }
 
     /// The label that `takeover` gives the archive, or `None` if there is nothing to do.

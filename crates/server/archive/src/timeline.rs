@@ -168,17 +168,28 @@ impl Timeline {
     }
 
     pub async fn put_segment(&self, name: SegmentName, segment: Segment) -> Result<()> {
-        let object = self.segment_object(name);
-        let seal = self.seal(&object);
+        (self.put_segment_as(&self.segment_object(name), name, segment)).await
+    }
+
+    pub async fn put_segment_as(
+        &self,
+        object: &str,
+        name: SegmentName,
+        segment: Segment,
+    ) -> Result<()> {
+        let seal = self.seal(object);
         let is_sound = |found: &[u8]| Segment::decode(found, name, &seal, self.identity).is_ok();
-        (self.bucket().put(&object, segment.encode(&seal), is_sound)).await
+        (self.bucket().put(object, segment.encode(&seal), is_sound)).await
     }
 
     pub async fn segment(&self, name: SegmentName) -> Result<Segment> {
-        let object = self.segment_object(name);
-        let bytes = self.bucket().get(&object).await?;
-        let segment = Segment::decode(&bytes, name, &self.seal(&object), self.identity);
-        Ok(segment.map_err(|flaw| flaw.of(&object))?)
+        self.segment_in(&self.segment_object(name), name).await
+    }
+
+    pub async fn segment_in(&self, object: &str, name: SegmentName) -> Result<Segment> {
+        let bytes = self.bucket().get(object).await?;
+        let segment = Segment::decode(&bytes, name, &self.seal(object), self.identity);
+        Ok(segment.map_err(|flaw| flaw.of(object))?)
     }
 
     pub async fn trailer(&self, name: SegmentName) -> Result<Trailer> {

@@ -7,6 +7,7 @@
 //! <cluster>/marks/<node>                       how far that node's uploads are complete
 //! <cluster>/set-aside/<id>/..                  what `candor archive resume` found to be another cluster's
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
+//!                           /tails/<start>-<end>-<time>           log that may have been committed
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index
 //!                           /damaged/<time>-<random>              a scrub found that pack damaged

@@ -23,7 +23,7 @@ use crate::{Flaw, History, Result};
 const NEWEST_SETS: usize = 3;
 /// For the changes of all the pages that are looked for together. Further ones are read twice.
 const MAX_CHANGE_BYTES: usize = 64 << 20;
-/// Of those, each takes 8 bytes.
+/// Of those, each takes 8 bytes. Beyond that many, the whole log is read forwards.
 const MAX_READ_TWICE: usize = if cfg!(test) { 100 } else { 2 << 20 };
 
 pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
@@ -228,7 +228,7 @@ impl Timeline {
         };
         // For each record that is needed next, the pages that need it, with their later changes.
         let mut walks = BTreeMap::<Position, BTreeMap<PageId, Trail>>::new();
-        for (page, position) in wanted {
+        for (&page, &position) in &wanted {
             if !has(&images, page, position) && position != Lsn::NEVER.position {
                 walks
                     .entry(position)
@@ -276,7 +276,43 @@ impl Timeline {
                 );
             }
         }
-        Ok((images, !walks.is_empty()))
+        let rest = walks.into_values().flat_map(BTreeMap::into_keys);
+        let rest = BTreeMap::from_iter(rest.map(|page| (page, wanted[&page])));
+        if !rest.is_empty() {
+            self.replay(manifest, &rest, &mut images, logs).await?;
+        }
+        let is_cut_short = rest.iter().any(|(&page, &at)| !has(&images, page, at));
+        Ok((images, is_cut_short))
+    }
+
+    /// Brings the set's `images` forward. It reads every record since, but keeps none.
+    async fn replay(
+        &self,
+        manifest: Option<&Manifest>,
+        wanted: &BTreeMap<PageId, Position>,
+        images: &mut Images,
+        logs: &Logs<'_>,
+    ) -> Result<()> {
+        let mut next = match manifest {
+            Some(manifest) => Some(manifest.from.position),
+            None => self.log_start().await?,
+        };
+        let last = wanted.values().max().copied();
+        while let Some(position) = next.filter(|_| next <= last) {
+            let record = logs.record(position).await?;
+            next = record.as_ref().map(|it| it.end().position);
+            for change in record.iter().flat_map(Record::page_changes) {
+                let (page, image) = (change.page(), images.get(&change.page()));
+                let version = image.map(|it| it.version().position);
+                let is_next = change
+                    .base()
+                    .map_or(version < Some(position), |it| Some(it) == version);
+                if is_next && wanted.get(&page) >= Some(&position) {
+                    images.extend(change.redo(image, self.identity).map(|it| (page, it)));
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn redo(

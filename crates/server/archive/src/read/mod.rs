@@ -4,9 +4,11 @@ mod audit;
 mod caches;
 mod choice;
 mod find;
+mod landmarks;
 mod point;
 mod restore;
 mod snapshot;
+mod tails;
 
 pub use audit::Audit;
 pub(crate) use audit::Defects;

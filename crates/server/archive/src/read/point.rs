@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, LogPoint, Position, Record};
+use candor_store::{Identity, LogPoint, Position, Record};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
@@ -18,7 +18,7 @@ use crate::{ArchiveError, CompletenessMark, Damaged, Flaw, History, Obstacle, Re
 const SEGMENTS_IN_FLIGHT: usize = 8;
 /// A working archive is behind by less than this, so a time that is no further beyond it is restored.
 const USUAL_LAG: Duration = Duration::from_secs(10);
-const ENDLESS: Position = Position(u64::MAX);
+pub(super) const ENDLESS: Position = Position(u64::MAX);
 
 pub(super) struct Point {
     pub timeline: Timeline,
@@ -192,73 +192,6 @@ impl History {
     }
 }
 
-impl Timeline {
-    pub(super) fn and_sequels(&self) -> impl Iterator<Item = &Self> {
-        std::iter::successors(Some(self), |it| Some(&it.sequel.as_ref()?.1))
-    }
-
-    async fn log_start(&self) -> Result<Option<Position>> {
-        let log = self.segments_from(Position(0)).await?;
-        Ok(log.first().map(|it| it.start))
-    }
-
-    /// No later than the position of the first change that was clearly made after `at`.
-    async fn first_change_after(&self, log: &[SegmentName], at: UnixMs) -> Result<Position> {
-        let Some(&name) = log.iter().find(|it| is_clearly_after(it.time, at)) else {
-            return Ok(ENDLESS);
-        };
-        let late = self.usable(self.segment(name).await)?.and_then(|segment| {
-            let time = |record| segment.time_of(record, name).unwrap_or_default();
-            let mut records = segment.records.iter();
-            (records.find(|it| is_clearly_after(time(it), at))).map(Record::position)
-        });
-        Ok(late.unwrap_or(name.start))
-    }
-
-    /// Where and when it was opened, if its archived log starts before the timeline `other` and has
-    /// nothing of that. [`ENDLESS`] if its opening cannot be read.
-    async fn passing_over(&self, other: Epoch) -> Result<Option<(Position, UnixMs)>> {
-        let (mut starts_before, mut opening) = (false, None);
-        for name in self.segments_from(Position(0)).await? {
-            let Some(segment) = self.usable(self.segment(name).await)? else {
-                break;
-            };
-            let mut records = segment.records.iter();
-            if opening.is_none() {
-                starts_before |= records.clone().any(|it| it.parent() < other);
-                match records.clone().find(|it| it.lsn().epoch >= other) {
-                    None => continue,
-                    Some(it) if !starts_before || it.lsn().epoch < self.epoch => return Ok(None),
-                    Some(it) => opening = Some(it.position()),
-                }
-            }
-            let from = opening.unwrap_or(ENDLESS);
-            let changed =
-                records.find_map(|it| segment.time_of(it, name).filter(|_| it.position() >= from));
-            let marks = segment.marks.iter().filter(|it| it.position > from);
-            if let Some(time) = marks.map(|it| it.time).chain(changed).min() {
-                return Ok(Some((from, time)));
-            }
-        }
-        Ok(starts_before.then_some((ENDLESS, UnixMs::LATEST)))
-    }
-
-    /// Where its archived log starts, if all of that is known to be later than `at`.
-    async fn start_if_after(&self, at: UnixMs) -> Result<Option<Position>> {
-        let Some(&name) = self.segments_from(Position(0)).await?.first() else {
-            return Ok(None);
-        };
-        let began = self.usable(self.segment(name).await)?.and_then(|segment| {
-            let changed = segment
-                .records
-                .iter()
-                .find_map(|it| segment.time_of(it, name));
-            segment.marks.iter().map(|it| it.time).chain(changed).min()
-        });
-        Ok((began > Some(at)).then_some(name.start))
-    }
-}
-
 impl Point {
     /// Hands over each record that was committed by the time that was asked for. It stops at an
     /// obstacle, and fails if that comes before the set is consistent.
@@ -314,6 +247,14 @@ impl Point {
         Ok(reached)
     }
 
+    /// The log in doubt after a replay that has `reached` the very end of the archive.
+    pub async fn tail(&self, reached: &Reached) -> Result<Vec<Record>> {
+        match (self.timeline.and_sequels().last(), &reached.obstacle) {
+            (Some(log), None) if self.at == UnixMs::LATEST => log.tail_after(reached.point).await,
+            _ => Ok(Vec::new()),
+        }
+    }
+
     fn mark(&self, log: &Timeline) -> Option<&CompletenessMark> {
         (self.marks.iter().flatten()).find(|it| it.timeline == log.epoch)
     }
@@ -367,7 +308,10 @@ impl Point {
             for record in segment.records.iter().filter(|it| it.position() >= from) {
                 let time = segment.time_of(record, name).unwrap_or_default();
                 if time > self.at && record.position() >= self.set.through {
-                    if record.time().is_none() && !segment.is_dated_by_marks {
+                    let later = chain.segments.partition_point(|it| it.end <= name.end);
+                    let is_late =
+                        log.may_be_marked_late(&segment, record, &chain.segments[later..]);
+                    if record.time().is_none() && (!segment.is_dated_by_marks || is_late.await?) {
                         return Ok(Stop::Blocked(Obstacle::Undated(time)));
                     }
                     // If the uploader knew that time to be too late, the true one may be early enough.

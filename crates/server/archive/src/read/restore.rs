@@ -32,6 +32,8 @@ pub struct Restored {
     pub time: UnixMs,
     /// If the archive ends before the time that was asked for, and tells how far it is complete.
     pub complete_until: Option<UnixMs>,
+    /// It ends with changes whose active had died. Their senders may not have had an answer.
+    pub has_changes_in_doubt: bool,
     pub pages: u64,
     /// The mailboxes that need these will be quarantined.
     pub lost_pages: Vec<PageId>,
@@ -125,6 +127,12 @@ impl Copies<'_> {
         if !accepts_loss {
             reached.refuse_if_short(database)?;
         }
+        let tail = point.tail(&reached).await?;
+        for record in &tail {
+            self.redo(record)?;
+            let time = UnixMs(record.time().unwrap_or(0));
+            (reached.point, reached.time) = (record.end(), reached.time.max(time));
+        }
         self.search_for_lost(&timeline.history).await?;
         if self.gives_up_unindexed && !self.unindexed.is_empty() {
             self.map.vouch_for(&mut reached.point);
@@ -152,6 +160,7 @@ impl Copies<'_> {
         Ok(Restored {
             time: reached.time,
             complete_until: reached.complete_until,
+            has_changes_in_doubt: tail.iter().any(|it| it.pages().next().is_some()),
             pages,
             lost_pages,
             cut_short_by: reached.obstacle,

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use candor_store::PageId;
+use candor_store::{Epoch, PageId};
 
 use super::rig::*;
-use crate::UnixMs;
+use crate::{LiveCopy, UnixMs};
 
 async fn left_in_doubt() -> Rig {
     let rig = Rig::new();
@@ -27,10 +27,27 @@ async fn log_that_stays_in_doubt_shows_as_lag() {
     assert_eq!((status.lag_bytes, status.problem), (0, None));
 }
 
-// Known issue, expected to fail: to the uploader it looks just like a change that was never confirmed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restore lacks it")]
 async fn the_last_commit_of_a_dead_active_is_archived_without_a_failover() {
     let restored = left_in_doubt().await.restore(UnixMs::LATEST).await.unwrap();
     assert!(restored.contains_key(&PageId(8)), "the restore lacks it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_a_failover_gave_up_is_not_restored() {
+    let mut dead = left_in_doubt().await;
+    dead.stop();
+    assert_eq!(dead.timeline().tails().await.unwrap().len(), 1);
+    let mut successor = Rig::beside(dead.objects.clone(), description(1, 1));
+    successor.stop();
+    let start = successor.copy.store.lock().end().position;
+    for record in dead.copy.read_log(Epoch(0), start, 1 << 20).await {
+        successor.copy.append(record);
+    }
+    successor.copy.lead(Epoch(2));
+    successor.start();
+    successor.flush().await;
+    let contents = successor.copy.contents();
+    assert!(!contents.contains_key(&PageId(8)));
+    successor.assert_restores(UnixMs::LATEST, &contents).await;
 }

@@ -82,6 +82,8 @@ async fn beside_64_mib_of_changes(changes: usize) -> Rig {
     let rig = Rig::new();
     rig.copy.fill(0..1);
     rig.flush().await;
+    rig.copy.fill(4300..4301);
+    rig.flush().await;
     rig.copy.edit(0..1, changes);
     for first in (1..4200).step_by(200) {
         rig.copy.fill(first..first + 200);
@@ -102,7 +104,15 @@ async fn a_page_is_found_whose_changes_do_not_fit_in_memory() {
 #[tokio::test(start_paused = true)]
 async fn a_search_that_meets_too_many_changes_proves_no_loss() {
     let rig = beside_64_mib_of_changes(200).await;
+    // Only a walk backwards gets round this gap.
+    let log = rig
+        .timeline()
+        .segments_from(Default::default())
+        .await
+        .unwrap();
     let (reader, wanted) = (rig.reader(), rig.copy.versions());
+    rig.replace(&rig.timeline().segment_object(log[0]), None)
+        .await;
     let (page, version) = wanted[0];
     for (wanted, is_found) in [(&wanted[..], false), (&wanted[..1], true)] {
         let search = reader.find_own_pages(DATABASE, IDENTITY, wanted, None);
@@ -112,9 +122,7 @@ async fn a_search_that_meets_too_many_changes_proves_no_loss() {
     }
 }
 
-// Known issue, expected to fail: a search's memory is bounded. Outside tests it has room for 2 million.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the search gave up")]
 async fn a_page_is_found_however_many_changes_it_had() {
     let rig = beside_64_mib_of_changes(200).await;
     let (reader, wanted) = (rig.reader(), rig.copy.versions());

@@ -76,15 +76,37 @@ async fn a_time_before_which_undated_changes_may_have_been_made_is_refused() {
         .await;
 }
 
-// Known issue, expected to fail: nothing shows which of that release's marks were late.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it lacks a change")]
 async fn what_an_earlier_release_uploaded_after_a_restart_is_not_misdated() {
+    for uploads_before_election in [false, true] {
+        let mut rig = begun().await;
+        rig.stop();
+        rig.copy.edit_without_time(PageId(0));
+        let downtime = moment().await;
+        rig.start();
+        if uploads_before_election {
+            rig.flush().await;
+        }
+        rig.copy.lead(Epoch(2));
+        date_last_change_by_marks(&mut rig).await;
+        assert!(matches!(
+            obstacle(&rig, downtime).await,
+            Obstacle::Undated(_)
+        ));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_time_of_an_earlier_release_is_restored() {
     let mut rig = begun().await;
-    rig.stop();
+    let (quiet, old) = (moment().await, rig.copy.contents());
     rig.copy.edit_without_time(PageId(0));
-    let downtime = moment().await;
-    rig.start();
+    date_last_change_by_marks(&mut rig).await;
+    rig.assert_restores(quiet, &old).await;
+}
+
+/// Uploads it as a release whose records had no times did.
+async fn date_last_change_by_marks(rig: &mut Rig) {
     rig.flush().await;
     rig.stop();
     let timeline = rig.timeline();
@@ -95,9 +117,6 @@ async fn what_an_earlier_release_uploaded_after_a_restart_is_not_misdated() {
     let old_trailer = crate::format::encode(&(trailer.end, trailer.marks));
     timeline.seal(&object).append(&mut bytes, &old_trailer);
     rig.replace(&object, Some(bytes.into())).await;
-    if let Ok(restored) = rig.restore(downtime).await {
-        assert!(restored == rig.copy.contents(), "it lacks a change");
-    }
 }
 
 #[tokio::test(start_paused = true)]

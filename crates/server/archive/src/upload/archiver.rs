@@ -119,6 +119,13 @@ impl<C: LiveCopy> Archiver<C> {
     }
 
     pub async fn run(&self) -> Infallible {
+        tokio::select! {
+            never = self.keep_uploading() => never,
+            never = self.keep_uploading_tails() => never,
+        }
+    }
+
+    async fn keep_uploading(&self) -> Infallible {
         loop {
             let Some(epoch) = self.look() else {
                 self.state.lock().problems = Default::default();
@@ -236,6 +243,11 @@ impl<C: LiveCopy> Archiver<C> {
         let mut state = self.state.lock();
         (state.waiting_since, state.answered_at) = (None, Some(Instant::now()));
         outcome
+    }
+
+    /// For how long the copy has held log without word of its commit.
+    pub(super) fn in_doubt_for(&self) -> Option<Duration> {
+        self.state.lock().unapplied.map(|it| it.1.elapsed())
     }
 
     /// Whether the log has waited too long for the archive's answer.
@@ -358,7 +370,7 @@ impl<C: LiveCopy> Archiver<C> {
         let state = self.state.lock();
         // An active may have confirmed it, and died before it could say so.
         let doubt = (state.unapplied.map(|it| it.1.elapsed())).filter(|it| *it > IN_DOUBT_AFTER);
-        let in_doubt = "its last changes are not known to be committed, so the archive lacks them";
+        let in_doubt = "its last changes are not known to be committed, so only a restore of the latest state has them";
         let restorable = state.restorable.unwrap_or(Position::START);
         let oldest = state.marks.passed(restorable);
         let progress = state.progress.as_ref();

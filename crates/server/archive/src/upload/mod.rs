@@ -9,6 +9,7 @@ mod log;
 mod marking;
 mod page_sets;
 mod relief;
+mod tails;
 mod upkeep;
 
 use std::ops::Range;

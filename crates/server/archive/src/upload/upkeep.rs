@@ -247,6 +247,14 @@ impl Timeline {
             let prefix = self.shard_prefix(shard_of(shard[0].start));
             self.bucket().tidy(&prefix).await;
         }
+        for name in self
+            .tails()
+            .await?
+            .into_iter()
+            .filter(|it| it.end <= before)
+        {
+            self.bucket().delete(&self.tail_object(name)).await?;
+        }
         Ok(())
     }
 
@@ -262,7 +270,7 @@ impl Timeline {
         }
         self.delete_log(Position(u64::MAX)).await?;
         (self.bucket().delete(&format!("{}/clock", self.prefix))).await?;
-        for folder in ["/sets", "/packs", "/damaged", "/log", ""] {
+        for folder in ["/sets", "/packs", "/damaged", "/log", "/tails", ""] {
             (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
         }
         Ok(())

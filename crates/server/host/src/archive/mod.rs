@@ -47,8 +47,8 @@ const SEARCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Flushes and verifications that other nodes wait for.
 const MAX_ORDERS: usize = 256;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A forcing then goes on without the archive's word.
-const TIMELINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A forcing is then refused, unless it is to go without the archive's word.
+const TIMELINE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -149,16 +149,12 @@ impl Host {
         self.0.storage_secret.identity(self.layout(), database)
     }
 
-    /// The last that the archive has, or zero if there is none or it does not say so in time.
-    pub async fn archived_timeline(&self, database: DatabaseId) -> Epoch {
-        let Some((history, runtime)) = self.archive() else {
-            return Epoch(0);
-        };
-        let last = last_timeline(history.clone(), runtime, database).await;
-        last.unwrap_or_else(|| {
-            tracing::warn!("database {database}: the archive does not tell its last timeline");
-            Epoch(0)
-        })
+    /// The last that the archive has, or zero without an archive. `None` if it does not tell in time.
+    pub async fn archived_timeline(&self, database: DatabaseId) -> Option<Epoch> {
+        match self.archive() {
+            Some((history, runtime)) => last_timeline(history.clone(), runtime, database).await,
+            None => Some(Epoch(0)),
+        }
     }
 
     /// The copy has been at work since `began`.
@@ -360,17 +356,11 @@ impl Host {
 
 /// The caller's runtime keeps the time, since a hung mount can stop the archive's.
 async fn last_timeline(history: History, runtime: &Handle, database: DatabaseId) -> Option<Epoch> {
-    let mut listing = runtime.spawn(async move { history.timelines(database).await });
+    let mut listing =
+        runtime.spawn(async move { history.newest_archived_timeline(database).await });
     let listed = tokio::time::timeout(TIMELINE_TIMEOUT, &mut listing).await;
     listing.abort();
-    Some(
-        listed
-            .ok()?
-            .ok()?
-            .ok()?
-            .into_iter()
-            .fold(Epoch(0), Epoch::max),
-    )
+    listed.ok()?.ok()?.ok()
 }
 
 /// The uploaders report what is wrong with the archive.

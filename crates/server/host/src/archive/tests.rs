@@ -1,4 +1,4 @@
-use candor_archive::{Bucket, Description, Key};
+use candor_archive::{Bucket, Description, Key, Label};
 use tempfile::TempDir;
 
 use super::*;
@@ -30,6 +30,12 @@ async fn a_forcing_learns_the_last_timeline_but_waits_for_no_hung_archive() {
     }
     let bucket = Bucket::open(&format!("file://{}", folder.path().display())).unwrap();
     let history = History::new(bucket, Key::NONE, description);
+    let told = last_timeline(history.clone(), &Handle::current(), DATABASE).await;
+    assert_eq!(told, None, "files that are no archive tell nothing");
+    history
+        .write_label(Label { id: 1, claim: 1 })
+        .await
+        .unwrap();
     let told = last_timeline(history.clone(), &Handle::current(), DATABASE).await;
     assert_eq!(told, Some(Epoch(10)));
 

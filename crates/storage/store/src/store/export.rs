@@ -23,7 +23,7 @@ impl Store {
     }
 
     /// Reads about `max_bytes` of applied records. The caller does the I/O, apart from the copy.
-    /// It gets none if the ring has moved on, or has a hole at `from`.
+    /// It gets none if neither the ring nor a segment has the record at `from`.
     pub fn export_log(&self, from: Position, max_bytes: u64) -> Step<Vec<Record>> {
         let until = self.applied().position.min(from + max_bytes.max(1));
         let recent = self.recent_records(from).into_iter().flatten();
@@ -32,8 +32,19 @@ impl Store {
         if !recent.is_empty() || runs.is_empty() {
             return Step::Done(recent);
         }
-        let config = self.config;
+        let (config, epochs) = (self.config, self.log.epochs.clone());
+        let segments = Vec::from_iter(self.segments.of_log().filter(|it| it.holds(from)));
         Routine::start(move |io| async move {
+            // The ring comes last, since it may have moved on.
+            for segment in segments {
+                let kept = segment.read_records(&io, &config, from).await;
+                let is_wanted =
+                    |it: &Record| it.position() < until && it.lsn() == epochs.lsn(it.position());
+                let records = Vec::from_iter(kept.into_iter().flatten().take_while(is_wanted));
+                if records.first().is_some_and(|it| it.position() == from) {
+                    return records;
+                }
+            }
             (log::read(&io, &config, &runs, max_bytes).await).unwrap_or_default()
         })
     }
