@@ -10,4 +10,4 @@
 
 **Test.** `keywords_that_a_maildir_cannot_name_are_reported_and_not_removed`.
 
-**Open.** Those keywords still do not arrive from files alone, and the report's last word is `identical`. Reading Dovecot's index was not tried. `keywords_that_a_maildir_cannot_name_are_migrated` is expected to fail.
+**Open.** Those keywords still do not arrive from files alone, so the account is reported as `incomplete`: [migration-reports.md](../migration-reports.md). Reading Dovecot's index was not tried.

@@ -16,3 +16,5 @@ passes needs the flag.
 catch-up must bring those. Only `--final` tells them apart. `a_smaller_purge_after_a_cut_over_that_left_no_mark_is_not_mirrored` shows the loss.
 
 **Wrong guesses.** Counting as the pass goes: it would delete half before it stopped, and half of the rest at the next try.
+
+**Since then.** The count and both tests are gone. A pass hides what the source lacks: [hidden-mail.md](../hidden-mail.md).

@@ -178,7 +178,8 @@ fn transfer() -> impl Iterator<Item = Change> {
                 date: new_message(b"", 0).date,
             }],
         },
-        Step::Remove {
+        Step::Hide {
+            name: name(),
             folder,
             uids: vec![Uid(9000)],
         },

@@ -13,7 +13,7 @@ use reqwest::Method;
 
 use super::client::Client;
 use super::import::Import;
-use super::migrate::{Export, Salvage};
+use super::migrate::{Export, Hidden, Salvage, ShowOrSetNamespace, Unhide};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,6 +32,12 @@ pub enum Command {
     Export(Export),
     /// Export all that can be verified of a quarantined mailbox, and list what cannot
     Salvage(Salvage),
+    /// List the mail that a migration has hidden, because its source no longer had it
+    Hidden(Hidden),
+    /// Put back the mail that a migration has hidden
+    Unhide(Unhide),
+    /// Show or change the prefix and the separator with which apps see an account's folders
+    Namespace(ShowOrSetNamespace),
     /// Say what a folder is for, in place of what it was for so far
     SpecialUse {
         address: Address,
@@ -130,6 +136,9 @@ impl Command {
             Self::Import(import) => import.run(client).await?,
             Self::Salvage(salvage) => salvage.run(client).await?,
             Self::Export(export) => export.run(client).await?,
+            Self::Hidden(hidden) => hidden.run(client).await?,
+            Self::Unhide(unhide) => unhide.run(client).await?,
+            Self::Namespace(namespace) => namespace.run(client).await?,
             Self::SpecialUse {
                 address,
                 folder,

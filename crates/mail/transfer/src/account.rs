@@ -6,7 +6,7 @@ use candor_mail::{Address, Answer, Change, FolderId, FolderOrigin, ListedName, M
 use candor_mail::{
     Message, ModSeq, Operation, PIECE_BYTES, Packed, Query, Refusal, Step, Uid, UidSet,
 };
-use candor_mail::{Opened, Phase};
+use candor_mail::{Namespace, Opened, Phase};
 use candor_protocol::MailService;
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +52,17 @@ impl<S: MailService> Account<S> {
         Steps::new(self).take(Step::CutOver).await.map(drop)
     }
 
+    pub async fn namespace(&self) -> Result<Namespace> {
+        match self.query(Query::Namespace).await? {
+            Answer::Namespace(namespace) => Ok(namespace),
+            _ => Err(Error::BadAnswer("no namespace")),
+        }
+    }
+
+    pub async fn set_namespace(&self, namespace: Namespace) -> Result<()> {
+        self.change(Change::SetNamespace(namespace)).await.map(drop)
+    }
+
     async fn ask(&self, operation: Operation) -> Result<Answer> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
@@ -66,15 +77,20 @@ impl<S: MailService> Account<S> {
 
     pub async fn survey_with(&self, subscriptions: bool) -> Result<Survey> {
         let (names, mut survey) = (self.names_with(subscriptions).await?, Survey::default());
+        survey.namespace = Some(self.namespace().await?);
         // The origins keep the order of the names.
         let mut listed = names.iter();
-        for FolderOrigin { folder, .. } in self.origins(&folder_names(&names)).await? {
+        for FolderOrigin {
+            folder, resumes_at, ..
+        } in self.origins(&folder_names(&names)).await?
+        {
             let listed = listed.find(|it| it.name == folder.name);
             survey.folders.push(SourceFolder {
                 source_name: folder.name.clone(),
                 name: folder.name,
                 uses: listed.map(|it| it.uses).unwrap_or_default(),
                 uid_validity: folder.uid_validity,
+                resumes_at: Some(resumes_at),
             });
         }
         let subscribed = names.into_iter().filter(|it| it.is_subscribed);
@@ -170,20 +186,30 @@ impl<S: MailService> Account<S> {
         message: &Summary,
         start: &Packed,
     ) -> Result<Option<Vec<u8>>> {
+        let piece = |offset| Query::Content {
+            folder,
+            uid: message.uid,
+            offset,
+            length: PIECE_BYTES as u64,
+        };
+        self.pieces(message.bytes, start, piece).await
+    }
+
+    /// All of a message, given the query for the piece at an offset.
+    pub(crate) async fn pieces(
+        &self,
+        bytes: u64,
+        start: &Packed,
+        piece: impl Fn(u64) -> Query,
+    ) -> Result<Option<Vec<u8>>> {
         let unpack = |packed: &Packed, offset| {
             (packed.unpack_from(offset))
                 .map_err(|_| Error::BadAnswer("a message can't be unpacked"))
         };
         let mut content = unpack(start, 0)?;
-        while (content.len() as u64) < message.bytes.min(MAX_MESSAGE_BYTES) {
+        while (content.len() as u64) < bytes.min(MAX_MESSAGE_BYTES) {
             let offset = content.len() as u64;
-            let query = Query::Content {
-                folder,
-                uid: message.uid,
-                offset,
-                length: PIECE_BYTES as u64,
-            };
-            match self.query(query).await {
+            match self.query(piece(offset)).await {
                 Ok(Answer::Content(packed)) => content.extend(unpack(&packed, offset)?),
                 Err(Error::Refused(Refusal::NoSuchMessage)) => return Ok(None),
                 other => _ = other?,
@@ -192,7 +218,7 @@ impl<S: MailService> Account<S> {
                 break;
             }
         }
-        match content.len() as u64 == message.bytes {
+        match content.len() as u64 == bytes {
             true => Ok(Some(content)),
             false => Err(Error::BadAnswer("a message has not its listed size")),
         }
@@ -224,7 +250,9 @@ impl<S: MailService> Source for Account<S> {
             .origins(std::slice::from_ref(&folder.name))
             .await?
             .pop();
-        let FolderOrigin { folder, transfer } = origin.ok_or(Refusal::NoSuchFolder)?;
+        let FolderOrigin {
+            folder, transfer, ..
+        } = origin.ok_or(Refusal::NoSuchFolder)?;
         let is_closed = transfer.is_some_and(|it| it.phase != Phase::Whole);
         let unfinished = is_closed.then(|| {
             let name = &folder.name;

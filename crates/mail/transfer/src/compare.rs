@@ -61,6 +61,11 @@ pub async fn compare(
             is_newer,
         });
     };
+    if let (Some(theirs), Some(ours)) = (&theirs.namespace, &ours.namespace)
+        && theirs != ours
+    {
+        note("*", &format!("the copy has {ours}, not {theirs}"), false);
+    }
     for name in theirs
         .subscriptions
         .symmetric_difference(&ours.subscriptions)
@@ -158,7 +163,8 @@ async fn compare_folder(
     }
     let tell = |(kind, (count, uid))| format!("messages {kind}: {count}, such as UID {uid}");
     let mut differences = Vec::from_iter(kinds.into_iter().map(tell));
-    if ours.uid_next != theirs.uid_next {
+    let has_skipped = strictness.copy_is_maildir && ours.uid_next > theirs.uid_next;
+    if ours.uid_next != theirs.uid_next && !has_skipped {
         let [ours, theirs] = [ours.uid_next.0, theirs.uid_next.0];
         differences.push(format!("the copy's UIDNEXT is {ours}, not {theirs}"));
     }

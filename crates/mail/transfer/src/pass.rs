@@ -4,24 +4,25 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, Uses};
+use candor_mail::{Answer, FolderOrigin, ModSeq, Phase, Step};
 use candor_mail::{Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
 use crate::guesses::{Guesses, is_same_message};
+use crate::names::copy_names;
 use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
-use crate::purge::check_not_purged;
+use crate::purge::check_source_has_mail;
 use crate::source::{find, same_flags};
 use crate::steps::{ClosedFolder, Steps};
-use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, compare, pump};
+use crate::{Account, Error, Listing, Progress, Result, Source, Summary, compare, pump};
 use crate::{Omission, Omitted};
 
 pub struct Pass<'p> {
     /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
     pub may_replace: bool,
-    /// Mail may go although this may be its only copy, as after the cut-over.
+    /// Mail may be hidden although this may be its only copy, as after the cut-over.
     pub may_delete: bool,
     /// No app has used the account on this cluster, though no record may show that.
     pub is_vouched_for: bool,
@@ -38,6 +39,8 @@ pub struct Outcome {
     pub updated: u64,
     pub expunged: u64,
     pub deleted_folders: u64,
+    /// What was expunged, and the mail of folders that were deleted or copied afresh.
+    pub hidden: u64,
     pub left_out: BTreeSet<Omission>,
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
     pub kept: u64,
@@ -55,7 +58,7 @@ struct Delta {
     updates: Vec<Update>,
     /// Their UIDs may name other messages than they do here.
     doubtful: Vec<Summary>,
-    expunged: Vec<Uid>,
+    expunged: Vec<Summary>,
 }
 
 impl Pass<'_> {
@@ -69,11 +72,16 @@ impl Pass<'_> {
         let here = account.names().await?;
         let survey = source.survey().await?;
         let here = account.origins(&folder_names(&here)).await?;
-        let mut plan = plan(&survey, here, self)?;
+        let own_namespace = account.namespace().await?;
+        let new_namespace = survey.namespace.clone().filter(|it| *it != own_namespace);
+        let mut plan = plan(&survey, here, &own_namespace, self)?;
         if !self.may_delete && !plan.keeps_all {
-            check_not_purged(source, steps, &mut plan).await?;
+            check_source_has_mail(source, steps, &mut plan).await?;
         }
+        let replaced = plan.folders.iter().filter(|it| it.must_discard);
+        let discarded = replaced.flat_map(|it| &it.here).chain(&plan.deletions);
         let mut outcome = Outcome {
+            hidden: discarded.map(|it| u64::from(it.folder.messages)).sum(),
             left_out: survey.left_out.clone(),
             deleted_folders: plan.deletions.len() as u64,
             kept: plan
@@ -89,6 +97,9 @@ impl Pass<'_> {
             let name = folder.source.name.clone();
             let examined = examine(source, account, folder, plan.keeps_all).await;
             folder.is_diverged = examined.map_err(Error::in_folder(&name))?;
+        }
+        if let Some(namespace) = new_namespace {
+            account.set_namespace(namespace).await?;
         }
         // New folders are closed before any is filled. A missing one would look deleted to a client.
         // The highest is first, so that a fresh UIDVALIDITY is none of the others'.
@@ -146,6 +157,7 @@ impl Pass<'_> {
                 examine(source, &steps.account, folder, keeps_all).await?;
                 // A transfer can't discard what it has begun, or a repeated step would.
                 discard(&Steps::new(&steps.account), &here, true).await?;
+                outcome.hidden += inventory.len() as u64;
                 let name = std::slice::from_ref(&here.folder.name);
                 folder.here = steps.account.origins(name).await?.pop();
                 begin(steps, folder).await?;
@@ -168,10 +180,12 @@ impl Pass<'_> {
         }
 
         begin(steps, folder).await?;
-        let mut closed = ClosedFolder { steps, id };
+        let name = &here.folder.name;
+        let mut closed = ClosedFolder { steps, id, name };
+        outcome.hidden += delta.expunged.len() as u64;
         outcome.expunged += delta.expunged.len() as u64;
         outcome.updated += delta.updates.len() as u64;
-        closed.remove(&delta.expunged).await?;
+        closed.hide(&delta.expunged).await?;
         closed.update(delta.updates).await?;
         let missing = pump(source, &delta.new, &mut closed, self.progress).await?;
         if !missing.is_empty() {
@@ -244,8 +258,8 @@ impl Pass<'_> {
                 }
             }
         }
-        let uids = inventory.iter().map(|it| it.uid);
-        delta.expunged = uids.filter(|&uid| listing.find(uid).is_none()).collect();
+        let gone = inventory.iter().filter(|it| listing.find(it.uid).is_none());
+        delta.expunged = gone.cloned().collect();
         Ok(delta)
     }
 }
@@ -367,7 +381,7 @@ async fn begin<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result
     Ok(())
 }
 
-/// Closes the folder and empties it.
+/// Closes the folder and hides all its mail.
 async fn discard<S: MailService>(
     steps: &Steps<S>,
     here: &FolderOrigin,
@@ -381,53 +395,12 @@ async fn discard<S: MailService>(
             is_diverged,
         })
         .await?;
-    let inventory = steps.account.inventory(id).await?;
-    let uids = Vec::from_iter(inventory.iter().map(|it| it.uid));
-    ClosedFolder { steps, id }.remove(&uids).await
+    let (inventory, name) = (steps.account.inventory(id).await?, &here.folder.name);
+    ClosedFolder { steps, id, name }.hide(&inventory).await
 }
 
 async fn delete<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Result<()> {
-    let (folder, seen) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.id);
-    steps
-        .take(Step::Discard {
-            folder,
-            seen,
-            is_diverged: false,
-        })
-        .await?;
+    discard(steps, here, false).await?;
     let name = here.folder.name.clone();
     steps.take(Step::Delete { name }).await.map(drop)
-}
-
-/// Subscriptions and special uses. A source that knows no uses at all leaves them as they are.
-async fn copy_names<S: MailService>(
-    account: &Account<S>,
-    survey: &Survey,
-    keeps_all: bool,
-) -> Result<()> {
-    let names = account.names().await?;
-    let here = BTreeMap::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
-    let mut changes = Vec::new();
-    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed && !keeps_all) {
-        if !survey.subscriptions.contains(name) && !survey.is_silent_on(name) {
-            changes.push((name, Change::Unsubscribe { name: name.clone() }));
-        }
-    }
-    for name in &survey.subscriptions {
-        if !here.get(name.as_str()).is_some_and(|it| it.is_subscribed) {
-            changes.push((name, Change::Subscribe { name: name.clone() }));
-        }
-    }
-    let knows_uses = survey.folders.iter().any(|it| it.uses != Uses::NONE);
-    for folder in survey.folders.iter().filter(|_| knows_uses) {
-        let (name, uses) = (folder.name.clone(), folder.uses);
-        // A listed use may rest on the folder's name alone, so equal ones are set too.
-        if uses != Uses::NONE || here.get(name.as_str()).is_some_and(|it| it.uses != uses) {
-            changes.push((&folder.name, Change::SetUses { name, uses }));
-        }
-    }
-    for (name, change) in changes {
-        (account.change(change).await).map_err(Error::in_folder(name))?;
-    }
-    Ok(())
 }

@@ -7,13 +7,15 @@
 //! | is as a transfer left it | fill; with another UIDVALIDITY, replace* | delete |
 //! | has been changed since | replace* | delete* |
 //!
+//! To replace or delete a folder hides its mail, which can be put back for a time.
+//!
 //! \* Only if the operator allows it. Otherwise it is a clash.
 //!
 //! A folder that the source's survey passes over stays as it is. After the cut-over, so does one that it lacks.
 
 use std::collections::BTreeMap;
 
-use candor_mail::{FolderOrigin, INBOX, Phase, UidValidity};
+use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
 
 use crate::{Error, Pass, Result, SourceFolder, Survey};
 
@@ -36,7 +38,12 @@ pub(crate) struct Planned {
     pub is_vouched_for: bool,
 }
 
-pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Result<Plan> {
+pub(crate) fn plan(
+    survey: &Survey,
+    here: Vec<FolderOrigin>,
+    namespace: &Namespace,
+    pass: &Pass,
+) -> Result<Plan> {
     let (folders, may_replace) = (&survey.folders, pass.may_replace);
     let mut clashes = name_clashes(folders);
     let is_cut_over = (here.iter().filter_map(|it| it.transfer)).any(|it| it.is_cut_over);
@@ -65,6 +72,16 @@ pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Res
     });
     let (kept, deletions): (Vec<_>, Vec<_>) =
         (deletions.into_iter()).partition(|here| keeps_all && !is_discarded(here));
+    // Its folders would stay under their old names, and all come again under the new ones.
+    if let Some(new) = &survey.namespace
+        && new.prefix() != namespace.prefix()
+        && !kept.is_empty()
+    {
+        clashes.push(format!(
+            "the account is cut over with {namespace}, but the source has {new}. \
+             Take it off the list, or --allow-deletions copies its folders afresh"
+        ));
+    }
 
     let mut sharers = BTreeMap::<u32, usize>::new();
     let own = (own.iter().chain(&kept))
@@ -154,6 +171,10 @@ fn verdict(here: &FolderOrigin, source: Option<&SourceFolder>) -> Verdict {
 fn name_clashes(folders: &[SourceFolder]) -> Vec<String> {
     let (mut first, mut clashes) = (BTreeMap::new(), Vec::new());
     for folder in folders {
+        if let Err(why) = check_name(&folder.name) {
+            let name = &folder.source_name;
+            clashes.push(format!("{why}; rename or --exclude the source's {name:?}"));
+        }
         if let Some(other) = first.insert(folder.name.as_str(), &folder.source_name) {
             clashes.push(format!(
                 "the source's folders {other:?} and {:?} would both be {:?} here; rename or --exclude one",

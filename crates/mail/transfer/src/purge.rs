@@ -1,21 +1,14 @@
-//! A source that has lost most of its mail has more likely been purged, after a cut-over that left
-//! no mark, than tidied by its user.
+//! A pass does not leave an account without any mail. Its owner may not look for a long time.
 
-use std::cmp::Reverse;
-
-use candor_mail::{Phase, Uid};
 use candor_protocol::MailService;
 
 use crate::pass::{close_unless_whole, list};
-use crate::plan::{Plan, Planned, is_discarded, source_validity};
+use crate::plan::{Plan, is_discarded};
 use crate::steps::Steps;
 use crate::{Error, Result, Source};
 
-/// Fewer may go whatever share they are, unless the source has no mail at all.
-const MANY_MESSAGES: u64 = 10;
-
-/// It lists the source's folders until it has seen enough, before anything is taken away.
-pub(crate) async fn check_not_purged<S: MailService>(
+/// It lists the source's folders until one has mail, before anything is taken away.
+pub(crate) async fn check_source_has_mail<S: MailService>(
     source: &mut impl Source,
     steps: &Steps<S>,
     plan: &mut Plan,
@@ -26,35 +19,26 @@ pub(crate) async fn check_not_purged<S: MailService>(
     if had == 0 {
         return Ok(());
     }
-    let mut folders = Vec::from_iter(&mut plan.folders);
-    let messages = |it: &Planned| it.here.as_ref().map_or(0, |it| it.folder.messages);
-    folders.sort_by_key(|it| Reverse(messages(it)));
-    let (mut left, mut has_mail) = (0, false);
-    for folder in folders {
-        if messages(folder) > 0 && !folder.must_discard {
+    for folder in &mut plan.folders {
+        if folder
+            .here
+            .as_ref()
+            .is_some_and(|it| it.folder.messages > 0)
+            && !folder.must_discard
+        {
             close_unless_whole(steps, folder).await?;
         }
         let listing = list(source, folder).await;
-        let listing = listing.map_err(Error::in_folder(&folder.source.name))?;
-        let first_new = first_new(folder).unwrap_or(Uid(u32::MAX));
-        left += (listing.messages.iter().filter(|it| it.uid < first_new)).count() as u64;
-        has_mail |= !listing.messages.is_empty();
-        if has_mail && (2 * left >= had || had - left < MANY_MESSAGES) {
+        if !(listing
+            .map_err(Error::in_folder(&folder.source.name))?
+            .messages)
+            .is_empty()
+        {
             return Ok(());
         }
     }
     Err(Error::Clashes(vec![format!(
-        "the source has only {left} of the {had} messages that are here, so this may be the only \
-         copy. Take it off the list, or --allow-deletions deletes the others"
+        "the source has no mail, so the {had} messages here may be the only copy. \
+         Take it off the list, or --allow-deletions hides them"
     )]))
-}
-
-/// New mail makes up for nothing. But all of a folder that is copied afresh may only have been renamed.
-fn first_new(folder: &Planned) -> Option<Uid> {
-    let here = folder.here.as_ref()?;
-    let is_same = source_validity(here) == folder.source.uid_validity;
-    let last = here
-        .transfer
-        .filter(|it| is_same && it.phase == Phase::Whole)?;
-    Some(last.uid_next)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use candor_mail::{Flags, InternalDate, ModSeq, SEPARATOR, Uid, UidValidity, Uses};
+use candor_mail::{Namespace, mended_name};
 use candor_protocol::imap::spelling::is_atom_byte;
 
 use crate::{Omission, Omitted, Result};
@@ -28,6 +29,8 @@ pub trait Source: Send {
 
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
+    /// How the source's apps spell the names. A Maildir does not tell.
+    pub namespace: Option<Namespace>,
     /// Two may have the same name.
     pub folders: Vec<SourceFolder>,
     pub subscriptions: BTreeSet<String>,
@@ -56,9 +59,24 @@ impl Survey {
         is_excluded
     }
 
+    /// Notes that apps will not know the folder again.
+    pub(crate) fn note_new_name(&mut self, old: &str, new: &str) {
+        let what = format!("the name {old:?}, which is {new:?} here");
+        self.left_out.insert(Omitted::Identity.of(what));
+    }
+
+    /// The name as Candor can store it.
+    pub(crate) fn mend(&mut self, name: String) -> String {
+        let mended = mended_name(&name);
+        if mended != name {
+            self.note_new_name(&name, &mended);
+        }
+        mended
+    }
+
     pub(crate) fn pass_over(&mut self, name: &str, omission: Omission) {
         self.left_out.insert(omission);
-        self.passed_over.insert(name.to_owned());
+        self.passed_over.insert(mended_name(name));
     }
 
     /// Then its absence does not mean that the source has deleted it, or unsubscribed from it.
@@ -77,6 +95,8 @@ pub struct SourceFolder {
     pub source_name: String,
     pub uses: Uses,
     pub uid_validity: UidValidity,
+    /// Apps may know UIDs and MODSEQs below these, whatever its listing says.
+    pub resumes_at: Option<(Uid, ModSeq)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -114,6 +134,16 @@ pub struct Mail {
 pub struct Excluded(pub Vec<String>);
 
 impl Excluded {
+    /// A name with the prefix may have either separator.
+    pub(crate) fn also_as_stored(&self, namespace: &Namespace) -> Self {
+        let spellings = self
+            .0
+            .iter()
+            .flat_map(|it| [it.clone(), namespace.show_path(it)]);
+        let stored = spellings.filter_map(|it| namespace.stored(&it));
+        Self(self.0.iter().cloned().chain(stored).collect())
+    }
+
     pub(crate) fn covers(&self, name: &str, source_name: &str) -> bool {
         self.0.iter().any(|excluded| {
             let rest = name.strip_prefix(excluded.as_str());

@@ -11,7 +11,7 @@ use candor_protocol::MailService;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use crate::pump::off_thread;
-use crate::{Account, Mail, Result, Sink};
+use crate::{Account, Mail, Result, Sink, Summary};
 
 /// Steps that are under way together share a commit.
 const STEPS_AT_ONCE: usize = 8;
@@ -25,6 +25,7 @@ pub(crate) struct Steps<S> {
 pub(crate) struct ClosedFolder<'s, S> {
     pub steps: &'s Steps<S>,
     pub id: FolderId,
+    pub name: &'s str,
 }
 
 impl<S: MailService> Steps<S> {
@@ -49,13 +50,16 @@ impl<S: MailService> Steps<S> {
 }
 
 impl<S: MailService> ClosedFolder<'_, S> {
-    pub async fn remove(&self, uids: &[Uid]) -> Result<()> {
-        let step = |uids: &[Uid]| Step::Remove {
+    pub async fn hide(&self, messages: &[Summary]) -> Result<()> {
+        let step = |messages: Vec<&Summary>| Step::Hide {
             folder: self.id,
-            uids: uids.to_vec(),
+            name: self.name.to_owned(),
+            uids: messages.iter().map(|it| it.uid).collect(),
         };
-        let steps = uids.chunks(MAX_STEP_MESSAGES).map(step).collect();
-        self.steps.take_all(steps).await
+        let groups = group(Vec::from_iter(messages), |it| it.flags.keyword_bytes());
+        self.steps
+            .take_all(groups.into_iter().map(step).collect())
+            .await
     }
 
     pub async fn update(&self, messages: Vec<Update>) -> Result<()> {
@@ -117,7 +121,7 @@ async fn run_together<T>(waiting: Vec<impl Future<Output = Result<T>>>) -> Resul
 }
 
 /// Each group is within the limits of a step.
-fn group<T>(items: Vec<T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+pub(crate) fn group<T>(items: Vec<T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
     let (mut groups, mut bytes) = (Vec::<Vec<T>>::new(), 0);
     for item in items {
         bytes += bytes_of(&item);

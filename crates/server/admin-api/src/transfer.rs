@@ -39,6 +39,9 @@ pub(super) async fn call(
     if let Operation::Change(Change::GiveUp { folder, uid }) = &operation {
         tracing::warn!("asked to give up UID {} in {folder:?} of {address}", uid.0);
     }
+    if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
+        tracing::warn!("asked to give up the hidden message {id:?} of {address}");
+    }
     let answer = admin.service.ask(&address.parse()?, operation).await;
     Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
 }
@@ -55,6 +58,9 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Quarantined
                 | Query::Scripts
                 | Query::Outbox { .. }
+                | Query::Namespace
+                | Query::Hidden { .. }
+                | Query::HiddenContent { .. }
                 | Query::Salvage(_)
         ) | Operation::Change(
             Change::Transfer { .. }
@@ -62,8 +68,10 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Change::Subscribe { .. }
                 | Change::Unsubscribe { .. }
                 | Change::SetUses { .. }
+                | Change::SetNamespace(_)
                 | Change::GiveUp { .. }
                 | Change::GiveUpRedirect { .. }
+                | Change::GiveUpHidden(_)
         )
     )
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::bail;
 use candor_admin_api::status::ClusterStatus;
-use candor_mail::Address;
+use candor_mail::{Address, Namespace};
 use candor_process::say;
 use candor_transfer::maildir::{MaildirSource, export};
 use candor_transfer::{Progress, Strictness, compare};
@@ -44,6 +44,15 @@ impl Export {
         let both = showing(&progress_bar(), &progress, work).await?;
         let report = Report::new(self.address.to_string(), Ok(both));
         say(&report);
+        let (namespace, hidden) = (account.namespace().await?, account.hidden().await?.len());
+        if namespace != Namespace::PLAIN {
+            say(format_args!("Dovecot must serve it with {namespace}"));
+        }
+        if hidden > 0 {
+            say(format_args!(
+                "not exported: {hidden} that a migration has hidden; see `candor user hidden`"
+            ));
+        }
         if !report.problems.is_empty() {
             bail!(
                 "{} was written, but differs from the account",

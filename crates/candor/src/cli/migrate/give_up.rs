@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use candor_admin_api::quarantine::{AWAITS_SOURCES, once_sources_answer};
 use candor_admin_api::status::ClusterStatus;
 use candor_admin_api::users::User;
-use candor_mail::{Address, Answer, Change, Operation, Query, Redirect, Refusal, Uid};
+use candor_mail::{Address, Answer, Change, Operation, Query, Redirect, Refusal};
 use candor_process::say;
 use candor_protocol::MailService;
 
@@ -24,7 +24,7 @@ const START_AFRESH: &str = "If its index has lost a page, and no node or archive
 pub async fn run(
     client: &Client,
     address: &Address,
-    lost: Vec<(String, Uid)>,
+    lost: Vec<(String, Change)>,
     has_lost_index: bool,
 ) -> anyhow::Result<()> {
     ensure!(!has_lost_index, "nothing was given up. {START_AFRESH}");
@@ -37,9 +37,8 @@ pub async fn run(
         name_nodes(&unasked)
     );
     let remote = Remote::new(client, 0);
-    for (folder, uid) in lost.iter().cloned() {
-        let name = format!("UID {} in {folder:?}", uid.0);
-        let change = Operation::Change(Change::GiveUp { folder, uid });
+    for (name, change) in lost.iter().cloned() {
+        let change = Operation::Change(change);
         match once_sources_answer(|| remote.ask(address, change.clone())).await {
             Err(Refusal::Unavailable) => {
                 bail!("cannot give up {name}. Most likely {AWAITS_SOURCES}. {START_AFRESH}")

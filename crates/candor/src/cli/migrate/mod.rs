@@ -3,6 +3,8 @@
 mod export;
 mod from;
 mod give_up;
+mod hidden;
+mod namespace;
 mod remote;
 mod report;
 mod salvage;
@@ -14,7 +16,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
-use candor_mail::{Address, ModSeq};
+use candor_mail::{Address, ModSeq, Namespace};
 use candor_process::say;
 use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
@@ -26,10 +28,13 @@ use tokio::task::JoinSet;
 
 use super::client::Target;
 use from::{Entry, Origin};
+use namespace::NamespaceOptions;
 use remote::Remote;
 use report::{Report, State, progress_bar, showing};
 
 pub use export::Export;
+pub use hidden::{Hidden, Unhide};
+pub use namespace::ShowOrSetNamespace;
 pub use salvage::{PartlySalvaged, Salvage};
 
 #[derive(clap::Args)]
@@ -85,6 +90,8 @@ pub struct Options {
     /// Leave out this folder and those under it. It may be given several times
     #[arg(long, value_name = "FOLDER")]
     exclude: Vec<String>,
+    #[command(flatten)]
+    namespace: NamespaceOptions,
     /// How many accounts at once
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
@@ -95,8 +102,8 @@ pub struct Options {
     // measured: journal/bugs/migrating-afresh-used-uids-again.md.
     #[arg(long)]
     replace: bool,
-    /// After --final, or if the source has lost most of its mail: expunge and delete here what the source lacks, though it may be the only copy
-    // Mirrors every deletion. Off, since a purged source would empty the only copy. Give it once
+    /// After --final, or if the source has no mail: hide here what the source lacks, though it may be the only copy
+    // Mirrors every deletion. Off, since a purged source would hide the only copy. Give it once
     // you know that the user deleted that mail. Nothing was measured:
     // journal/bugs/pass-after-cut-over-emptied-the-account.md.
     #[arg(long)]
@@ -129,6 +136,7 @@ pub struct Options {
 struct Migration {
     options: Options,
     origin: Origin,
+    namespace: Option<Namespace>,
     progress: Progress,
 }
 
@@ -141,7 +149,11 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
     )?;
     let (entries, client) = (options.entries()?, options.target.client()?);
     let lacks_password = entries.iter().any(|it| it.password.is_none());
+    let namespace = options.namespace.namespace()?;
     match &origin {
+        Origin::Imap(_) if namespace.is_some() => {
+            bail!("--separator and --prefix are for a Maildir. An IMAP server tells its own");
+        }
         Origin::Imap(_) if options.source_password.is_none() && lacks_password => {
             options.source_password = Some(from::ask_for_password()?);
         }
@@ -157,6 +169,7 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
     let migration = Arc::new(Migration {
         options,
         origin,
+        namespace,
         progress: Progress::default(),
     });
     let (options, bar, started) = (&migration.options, progress_bar(), Instant::now());
@@ -253,6 +266,7 @@ impl Migration {
             Origin::Maildir(pattern) => {
                 let mut source = MaildirSource::new(entry.maildir(pattern));
                 source.excluded = excluded;
+                source.namespace = self.namespace.clone();
                 source.has_inexact_sizes = self.options.inexact_sizes;
                 return self.copy(&mut source, account).await;
             }

@@ -4,9 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use candor_mail::HIDDEN_DAYS;
 use candor_transfer::{Comparison, Omitted, Outcome, Progress};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+
+use crate::cli::words::count;
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,6 +36,7 @@ pub struct Report {
     pub updated: u64,
     pub expunged: u64,
     pub deleted_folders: u64,
+    pub hidden: u64,
     /// These two are what was compared.
     pub folders: u64,
     pub messages: u64,
@@ -56,7 +60,7 @@ impl Report {
         let kept = (kept + kept_folders > 0).then(|| {
             format!(
                 "the account is cut over, so {kept} messages and {kept_folders} folders that the \
-                 source lacks were kept. Take it off the list, or --allow-deletions deletes them"
+                 source lacks were kept. Take it off the list, or --allow-deletions hides them"
             )
         });
         let gravest = outcome.left_out.iter().map(|it| it.kind).max();
@@ -74,6 +78,7 @@ impl Report {
             updated: outcome.updated,
             expunged: outcome.expunged,
             deleted_folders: outcome.deleted_folders,
+            hidden: outcome.hidden,
             folders: comparison.folders,
             messages: comparison.messages,
             left_out: outcome.left_out.into_iter().map(|it| it.what).collect(),
@@ -110,6 +115,13 @@ impl std::fmt::Display for Report {
             )?,
             State::Incomplete => write!(out, "{address}: INCOMPLETE, {done}")?,
             State::Failed => write!(out, "{address}: FAILED")?,
+        }
+        if self.hidden > 0 {
+            let hidden = count(self.hidden, "message");
+            write!(
+                out,
+                "\n  hidden for {HIDDEN_DAYS} days: {hidden}; see `candor user unhide`"
+            )?;
         }
         (self.problems.iter()).try_for_each(|it| write!(out, "\n  {it}"))?;
         (self.left_out.iter()).try_for_each(|it| write!(out, "\n  left out: {it}"))

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
+use candor_mail::{Change, HiddenMessage};
 use candor_process::say;
 use candor_protocol::MailService;
 use candor_transfer::maildir::export;
@@ -102,17 +103,36 @@ impl Salvage {
                 uid.0
             ));
         }
+        let lost_hidden = source.lost_hidden().await?;
+        for it in &lost_hidden {
+            say(format_args!(
+                "LOST: the hidden UID {} of {:?}",
+                it.id.uid().0,
+                it.folder
+            ));
+        }
         if self.accept_data_loss {
             let has_lost_index = source.has_lost_subscriptions
                 || !source.lost_folders.is_empty()
                 || !source.lost_entries.is_empty();
-            let lost = Vec::from_iter(source.lost_messages.into_keys());
+            let shown = source.lost_messages.into_keys().map(|(folder, uid)| {
+                (
+                    format!("UID {} in {folder:?}", uid.0),
+                    Change::GiveUp { folder, uid },
+                )
+            });
+            let hidden = lost_hidden.iter().map(|it| {
+                let name = format!("the hidden UID {} of {:?}", it.id.uid().0, it.folder);
+                (name, Change::GiveUpHidden(it.id))
+            });
+            let lost = Vec::from_iter(shown.chain(hidden));
             return super::give_up::run(client, &self.address, lost, has_lost_index).await;
         }
         let is_whole = !source.has_lost_subscriptions
             && source.lost_folders.is_empty()
             && source.lost_messages.is_empty()
             && source.lost_entries.is_empty()
+            && lost_hidden.is_empty()
             && outcome.left_out.is_empty();
         anyhow::ensure!(is_whole, PartlySalvaged);
         Ok(())
@@ -146,6 +166,17 @@ fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 impl Readable {
+    /// Hidden mail is not exported, but a page that it has lost holds the mailbox like any other.
+    async fn lost_hidden(&self) -> Result<Vec<HiddenMessage>> {
+        let mut lost = Vec::new();
+        for message in unless_lost(self.account.hidden().await)?.unwrap_or_default() {
+            if unless_lost(self.account.hidden_content(&message).await)?.is_none() {
+                lost.push(message);
+            }
+        }
+        Ok(lost)
+    }
+
     /// A stretch of the list that fails is halved, until the lost entries stand alone.
     async fn list_what_is_left(&mut self) -> Result<Option<Listing>> {
         let Some(opened) = unless_lost(self.account.open(&self.folder).await)? else {

@@ -45,6 +45,7 @@ pub(crate) fn create(
     for (address, account) in new {
         if directory::find(pages, address)?.is_none() {
             let listing = Listing {
+                namespace: Default::default(),
                 account: account.clone(),
                 inbox,
                 root: None,
@@ -97,6 +98,20 @@ pub(crate) fn rehash(
             to.clone_into(&mut listing.account.password_hash);
         }
     })
+}
+
+pub(crate) fn set_namespace(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    namespace: &crate::Namespace,
+) -> Result<()> {
+    let mut listing = directory::require(pages, address)?;
+    if listing.namespace == *namespace {
+        return Ok(());
+    }
+    listing.namespace = namespace.clone();
+    listing.end_sessions();
+    directory::put(pages, address, &listing)
 }
 
 pub(crate) fn set_quota(

@@ -23,6 +23,7 @@ impl Listing {
             inbox: self.inbox,
             created_in: self.timeline,
             password_changes: self.password_changes,
+            has_namespace: self.namespace != crate::Namespace::PLAIN,
         }
     }
 }

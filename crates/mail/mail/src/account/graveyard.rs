@@ -5,6 +5,8 @@
 //! 0              the highest FolderId that any of them had, less the lift, and any that `former` does not know
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
+//! 8              the seconds that the database has been served, as `transfer::expiry` counts them
+//! 9, hour u64, address   (empty) an account with hidden mail that is due by then
 //! 21 and 22      see `outbox::schedule`
 //! ```
 
@@ -25,6 +27,8 @@ pub(crate) const TREE: Tree = Tree::fixed(2);
 pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
 const FORMER: u8 = 2;
+pub(crate) const SERVED: &[u8] = &[8];
+pub(crate) const DUE: u8 = 9;
 const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;

@@ -29,7 +29,11 @@ pub(crate) fn recipient(pages: &mut dyn ReadPages, address: &Address) -> Result<
             )?);
         }
     }
-    Ok(Answer::Recipient { quota, script })
+    Ok(Answer::Recipient {
+        quota,
+        script,
+        namespace: listing.namespace,
+    })
 }
 
 /// As RFC 5804 has it.

@@ -7,6 +7,7 @@ use super::{INBOX, SEPARATOR};
 
 /// The most levels in a name.
 pub const MAX_LEVELS: usize = 64;
+pub(crate) const MAX_NAME_BYTES: usize = 1000;
 /// The most names in one [`crate::Query::Folders`].
 pub const MAX_DESCRIBED: usize = 256;
 
@@ -56,4 +57,44 @@ pub fn canonical_name(name: &str) -> String {
         name[..top].make_ascii_uppercase();
     }
     name
+}
+
+/// Why no folder can have a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadName {
+    #[error("a folder's name has at most {MAX_NAME_BYTES} bytes and {MAX_LEVELS} levels")]
+    TooLong,
+    #[error("a folder's name must have no empty level and no control character")]
+    Odd,
+}
+
+/// For a canonical name.
+pub fn check_name(name: &str) -> Result<(), BadName> {
+    check_name_size(name)?;
+    match name.split(SEPARATOR).any(str::is_empty) || name.contains(is_odd) {
+        true => Err(BadName::Odd),
+        false => Ok(()),
+    }
+}
+
+pub(crate) fn check_name_size(name: &str) -> Result<(), BadName> {
+    let separators = name.bytes().filter(|&byte| char::from(byte) == SEPARATOR);
+    match name.len() > MAX_NAME_BYTES || separators.count() >= MAX_LEVELS {
+        true => Err(BadName::TooLong),
+        false => Ok(()),
+    }
+}
+
+/// A canonical name, with `_` for whatever is [`BadName::Odd`].
+pub fn mended_name(name: &str) -> String {
+    let levels = name.split(SEPARATOR).map(|level| match level {
+        "" => "_".to_owned(),
+        _ => level.replace(is_odd, "_"),
+    });
+    Vec::from_iter(levels).join(SEPARATOR.encode_utf8(&mut [0; 4]))
+}
+
+/// With the separators of lines and paragraphs, and the byte order mark, as RFC 9051 has it.
+fn is_odd(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}' | '\u{2029}' | '\u{feff}')
 }

@@ -76,6 +76,7 @@ pub enum Answer {
     Recipient {
         quota: Option<Quota>,
         script: Option<Bytes>,
+        namespace: Namespace,
     },
     Scripts(Scripts),
     Script(Result<Bytes, ScriptRefusal>),
@@ -83,6 +84,8 @@ pub enum Answer {
     Revival(Revival),
     Redirects(Vec<Redirect>),
     DueRedirects(Vec<DueRedirect>),
+    Namespace(Namespace),
+    Hidden(Vec<HiddenMessage>),
 }
 
 /// What has become of an account that existed at some time.

@@ -121,6 +121,12 @@ pub enum Query {
     Outbox { only: Option<SendingId> },
     /// Like `Content`, of a message in the outbox.
     OutboxContent { id: SendingId, offset: u64 },
+    /// `Namespace`. It reads nothing of the mailbox.
+    Namespace,
+    /// `Hidden`: the next few, in the order of their ids. None means the end.
+    Hidden { after: Option<HiddenId> },
+    /// `Content`, as for a message in a folder.
+    HiddenContent { id: HiddenId, offset: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,6 +224,10 @@ pub enum Change {
     GiveUpRedirect { id: SendingId },
     /// `Done`.
     EditOutbox { id: SendingId, step: OutboxStep },
+    /// `Done`. The same for a hidden message.
+    GiveUpHidden(HiddenId),
+    /// `Done`. If that changes it, a new [`Incarnation`] begins.
+    SetNamespace(Namespace),
 }
 
 impl Change {
@@ -236,6 +246,8 @@ impl Change {
             | Self::SetUses { .. }
             | Self::EditScripts(_)
             | Self::GiveUp { .. }
+            | Self::GiveUpHidden(_)
+            | Self::SetNamespace(_)
             | Self::Expunge { .. } => true,
             // The other steps touch only a closed folder, in which nobody else can save anything.
             Self::Transfer { step, .. } => {
@@ -268,6 +280,14 @@ impl Change {
         matches!(
             self,
             Self::SetPassword { .. } | Self::EditAccess(_) | Self::DeleteAccount
+        )
+    }
+
+    /// Whether it is a way out of quarantine.
+    pub fn gives_up_message(&self) -> bool {
+        matches!(
+            self,
+            Self::GiveUp { .. } | Self::GiveUpRedirect { .. } | Self::GiveUpHidden(_)
         )
     }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Flags, Folder, FolderId, InternalDate, ModSeq, NewMessage, PIECE_BYTES, Uid, UidValidity,
+    Flags, Folder, FolderId, HiddenId, InternalDate, ModSeq, NewMessage, PIECE_BYTES, Uid,
+    UidValidity,
 };
 
 /// The most messages that one [`Step`] names.
@@ -52,15 +53,20 @@ pub enum Step {
         folder: FolderId,
         messages: Vec<Update>,
     },
-    /// `Done`. UIDs that do not exist are passed over.
-    Remove { folder: FolderId, uids: Vec<Uid> },
+    /// `Done`. Takes messages out of the folder of that `name`, and keeps them for
+    /// [`super::HIDDEN_DAYS`]. UIDs that do not exist are passed over.
+    Hide {
+        folder: FolderId,
+        name: String,
+        uids: Vec<Uid>,
+    },
     /// `Done`. Opens the folder to sessions, with at least these counters.
     Finish {
         folder: FolderId,
         uid_next: Uid,
         highest_modseq: ModSeq,
     },
-    /// `FolderDeleted`, or `Done` if there is no such folder. It must have been discarded.
+    /// `FolderDeleted`, or `Done` if there is no such folder. It must have been discarded, and emptied.
     Delete { name: String },
     /// `Done`. Notes that the account is served from here now, so its source may be cleared.
     CutOver,
@@ -68,6 +74,9 @@ pub enum Step {
     BeginRestore,
     /// `Appended`, to an open folder and under a new UID. Unlike the others, it adds again if repeated.
     PutBack { folder: String, message: NewMessage },
+    /// `Done`. Returns hidden messages to their folders, which are made if need be, under new UIDs.
+    /// Those that are not hidden are passed over.
+    Unhide(Vec<HiddenId>),
 }
 
 /// All of a message that can change. Servers do correct their dates.
@@ -85,6 +94,9 @@ pub struct FolderOrigin {
     pub folder: Folder,
     /// Absent if no transfer has had the folder.
     pub transfer: Option<Transferred>,
+    /// The UIDNEXT and the highest MODSEQ from which it will go on. They are above the folder's if
+    /// clients may have seen changes that every disk has forgotten.
+    pub resumes_at: (Uid, ModSeq),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +145,8 @@ impl Step {
                 let bytes = messages.iter().map(|it| it.flags.keyword_bytes());
                 (messages.len(), bytes.sum())
             }
-            Self::Remove { uids, .. } => (uids.len(), 0),
+            Self::Hide { uids, .. } => (uids.len(), 0),
+            Self::Unhide(ids) => (ids.len(), 0),
             Self::PutBack { message, .. } => (1, message.step_bytes()),
             _ => (0, 0),
         }

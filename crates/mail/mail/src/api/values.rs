@@ -39,9 +39,15 @@ pub struct Incarnation {
     pub(crate) created_in: Epoch,
     pub(crate) password_changes: u32,
     pub(crate) timeline: Epoch,
+    pub(crate) has_namespace: bool,
 }
 
 impl Incarnation {
+    /// Otherwise the account's [`super::Namespace`] is the plain one, and need not be asked for.
+    pub fn has_namespace(&self) -> bool {
+        self.has_namespace
+    }
+
     pub fn inbox(&self) -> FolderId {
         self.inbox
     }

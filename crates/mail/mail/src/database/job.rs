@@ -158,10 +158,7 @@ impl Database {
         let (call, replica) = (&job.call, &mut self.replica);
         // Giving a message up is the way out of quarantine, so it finishes a long change too.
         let is_quarantined = self.quarantine.holds(&call.request.account)
-            && !matches!(
-                call.request.operation,
-                Operation::Change(Change::GiveUp { .. } | Change::GiveUpRedirect { .. })
-            );
+            && !matches!(&call.request.operation, Operation::Change(it) if it.gives_up_message());
         let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
@@ -196,6 +193,7 @@ impl Database {
                 let without_source = match change {
                     Change::GiveUp { .. }
                     | Change::GiveUpRedirect { .. }
+                    | Change::GiveUpHidden(_)
                     | Change::GiveUpAccounts { .. } => replica.pages_without_source(),
                     _ => BTreeSet::new(),
                 };
@@ -339,11 +337,12 @@ impl Database {
                 Operation::Change(
                     Change::Expunge { .. }
                         | Change::GiveUp { .. }
+                        | Change::GiveUpHidden(_)
                         | Change::DeleteFolder { .. }
                         | Change::DeleteAccount
                         | Change::AbandonUpload { .. }
                         | Change::Transfer {
-                            step: Step::Remove { .. } | Step::Delete { .. },
+                            step: Step::Delete { .. },
                             ..
                         }
                 )

@@ -37,6 +37,9 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
         Answer::Origins(origins) => (origins.iter())
             .map(|it| size_of_val(it) + it.folder.name.len())
             .sum(),
+        Answer::Hidden(messages) => (messages.iter())
+            .map(|it| size_of_val(it) + it.folder.len() + it.flags.keyword_bytes())
+            .sum(),
         Answer::Messages { messages, .. } => (messages.iter())
             .map(|message| {
                 size_of_val(message) + message.structure.len() + message.content.bytes.len()

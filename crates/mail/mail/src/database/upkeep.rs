@@ -15,6 +15,7 @@ use crate::job::stop::unless_damaged;
 use crate::outbox::schedule;
 use crate::quarantine::{Outcome, Quarantine};
 use crate::request;
+use crate::transfer::expiry::EXPIRY_INTERVAL;
 use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
@@ -25,6 +26,8 @@ pub(super) struct Upkeep {
     tidied: Duration,
     /// When the last upload's lease will have run out, in the time served.
     leases_end: Option<Duration>,
+    /// When the patrol last had hidden mail looked at, in the time served.
+    expiry_checked: Duration,
     eraser: Eraser,
     /// As tidying last saw it.
     next_redirect_unix_seconds: Option<u64>,
@@ -101,6 +104,9 @@ impl Database {
     pub(super) fn patrol_upkeep(&mut self) {
         let (upkeep, served) = (&mut self.upkeep, self.served.elapsed());
         upkeep.wants_tidying |= upkeep.leases_end.take_if(|end| *end <= served).is_some();
+        if served >= upkeep.expiry_checked + EXPIRY_INTERVAL {
+            (upkeep.wants_tidying, upkeep.expiry_checked) = (self.epoch.is_some(), served);
+        }
         if self.epoch.is_some() {
             let committed = self.replica.store().applied().position;
             upkeep.eraser.begin_round_if_due(served, committed);

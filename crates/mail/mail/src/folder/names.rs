@@ -13,13 +13,12 @@ use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
 use crate::schema::{FolderState, Named, Tally, records};
-use crate::{INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_name};
+use crate::{BadName, INBOX, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// For the folders, and again for the subscriptions. With these two limits one job can read all
 /// the names and one reply can hold them, so no listing shows half of a rename.
 pub(crate) const MAX_NAMES: u64 = 10_000;
 pub(crate) const MAX_LIST_BYTES: u64 = 512 << 10;
-pub(crate) const MAX_NAME_BYTES: usize = 1000;
 /// What a folder takes in its tree, beside its name.
 const RECORD_BYTES: u64 = 128;
 
@@ -137,23 +136,15 @@ impl Mailbox<'_> {
 /// The canonical form of a name that is to be stored.
 pub(crate) fn new_name(requested: &str) -> Result<String> {
     let name = canonical_name(requested);
-    check_size(&name)?;
-    // The separators of lines and paragraphs, and the byte order mark, as RFC 9051 has it.
-    let is_odd = |c: char| c.is_control() || matches!(c, '\u{2028}' | '\u{2029}' | '\u{feff}');
-    if name.split(SEPARATOR).any(str::is_empty) || name.contains(is_odd) {
-        return Err(Stop::invalid(
-            "a folder's name must have no empty level and no control character",
-        ));
-    }
+    crate::check_name(&name)?;
     Ok(name)
 }
 
-pub(crate) fn check_size(name: &str) -> Result<()> {
-    let separators = name.bytes().filter(|&byte| char::from(byte) == SEPARATOR);
-    if name.len() > MAX_NAME_BYTES || separators.count() >= MAX_LEVELS {
-        return Err(Stop::over_limit(format!(
-            "a folder's name has at most {MAX_NAME_BYTES} bytes and {MAX_LEVELS} levels"
-        )));
+impl From<BadName> for Stop {
+    fn from(why: BadName) -> Self {
+        match why {
+            BadName::TooLong => Self::over_limit(why.to_string()),
+            BadName::Odd => Self::invalid(why.to_string()),
+        }
     }
-    Ok(())
 }

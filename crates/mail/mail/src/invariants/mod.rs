@@ -26,7 +26,8 @@ use crate::account::{directory, graveyard};
 use crate::job::{Result, Stop};
 use crate::quarantine::ledger;
 use crate::request::receipts;
-use crate::schema::{Intent, keys, records};
+use crate::schema::{Hidden, Intent, keys, records};
+use crate::transfer::hidden;
 use crate::{Address, outbox};
 
 #[derive(Debug, thiserror::Error)]
@@ -156,6 +157,9 @@ fn check_mailbox(
         let is_due = leaks == Leaks::Allowed || outbox::schedule::has(pages, &due)?;
         ensure!(is_due, "a redirect is on the schedule", due);
         entries.push(queued.entry());
+    }
+    for key in all_keys(pages, tree, hidden::all())? {
+        entries.push(records::require::<Hidden>(pages, tree, &key)?.entry);
     }
     bodies::check(pages, &mailbox, task.as_ref(), &entries)?;
     match leaks {

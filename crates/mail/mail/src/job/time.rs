@@ -23,6 +23,14 @@ impl Time {
         (u64::from(self.epoch.0) << SECOND_BITS) | self.served_seconds.min(MAX_SECONDS)
     }
 
+    /// At least so many have passed. Another active's stamp counts from the start of this epoch.
+    pub fn seconds_since(self, stamp: u64) -> u64 {
+        match stamp >> SECOND_BITS == u64::from(self.epoch.0) {
+            true => self.stamp().saturating_sub(stamp),
+            false => self.served_seconds,
+        }
+    }
+
     /// Stamps below this are surely more than `seconds` old. An earlier active's clock says
     /// nothing here, so its stamps count from the start of this epoch.
     pub fn stamp_before(self, seconds: u64) -> u64 {

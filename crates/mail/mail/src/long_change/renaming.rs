@@ -43,7 +43,7 @@ impl Mailbox<'_> {
         let family = NameList::Folders.family(&renaming.from);
         for key in records::keys(pages, self.tree()?, family, MAX_NAMES as usize)? {
             let (old, new) = renaming.names(&key)?;
-            names::check_size(&new)?;
+            crate::check_name_size(&new)?;
             self.header.folders.remove(&old)?;
             self.header.folders.add(NameList::Folders, &new)?;
         }

@@ -51,11 +51,7 @@ impl Losses {
         {
             return Err(Refusal::Unavailable.into());
         }
-        let gives_up = matches!(
-            change,
-            Change::GiveUp { .. } | Change::GiveUpRedirect { .. }
-        );
-        if !gives_up || !would_apply(pages, call)? {
+        if !change.gives_up_message() || !would_apply(pages, call)? {
             return Ok(Self::default());
         }
         let mailbox = Mailbox::open(pages, &call.request.account)?;
@@ -65,6 +61,7 @@ impl Losses {
                 (mailbox.tree).map_or(Ok(None), |tree| records::get(pages, tree, &key))?
             }
             &Change::GiveUpRedirect { id } => mailbox.queued(pages, id)?.map(|it| it.entry()),
+            &Change::GiveUpHidden(id) => mailbox.hidden(pages, id)?.map(|it| it.entry),
             _ => None,
         };
         let (Some(tree), Some(Entry { stored: id, .. })) = (mailbox.tree, entry) else {

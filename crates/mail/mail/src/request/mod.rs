@@ -56,6 +56,11 @@ pub(crate) fn query(
             let incarnation = listing.incarnation(timeline);
             Answer::Access(listing.account, listing.access, incarnation)
         }
+        Query::Namespace => Answer::Namespace(directory::require(pages, address)?.namespace),
+        &Query::Hidden { after } => Answer::Hidden(open(pages)?.list_hidden(pages, after)?),
+        &Query::HiddenContent { id, offset } => {
+            Answer::Content(open(pages)?.hidden_content(pages, id, offset)?)
+        }
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
         Query::Recipient => {
             let recipient = scripts::recipient(pages, address);
@@ -108,9 +113,11 @@ pub(crate) fn query(
             let folder = mailbox.folder(pages, folder)?;
             Answer::Expunges(mailbox.recorded_expunges(pages, &folder, after)?)
         }
-        Query::Origins { names } => {
-            Answer::Origins(open(pages)?.with_closed_folders().origins(pages, names)?)
-        }
+        Query::Origins { names } => Answer::Origins(
+            open(pages)?
+                .with_closed_folders()
+                .origins(pages, names, skips)?,
+        ),
         &Query::Inventory { folder, from } => {
             let (mailbox, mut uids) = (open(pages)?.with_closed_folders(), UidSet::new());
             uids.insert_range(from.0..mailbox.folder(pages, folder)?.uid_next.0);
@@ -256,7 +263,10 @@ pub(crate) fn tidy(
     let pages = &mut meter::Meter::new(pages);
     match uploads::reclaim(pages, now)? {
         Progress::More => Ok(Progress::More),
-        Progress::Done => graveyard::clear(pages),
+        Progress::Done => match graveyard::clear(pages)? {
+            Progress::More => Ok(Progress::More),
+            Progress::Done => transfer::expiry::expire(pages, now),
+        },
     }
 }
 
@@ -272,7 +282,11 @@ fn apply(
     let address = &call.request.account;
     // A transfer brings its source's numbers. What a restore puts back gets new ones.
     let skips = match change {
-        Change::Transfer { step, .. } if !matches!(step, crate::Step::PutBack { .. }) => 0,
+        Change::Transfer { step, .. }
+            if !matches!(step, crate::Step::PutBack { .. } | crate::Step::Unhide(_)) =>
+        {
+            0
+        }
         _ => now.skips,
     };
     let open = |pages: &mut dyn WritePages| {
@@ -385,6 +399,12 @@ fn apply(
             // One message takes one step, so `Losses` sees it gone.
             return begin(pages, mailbox, Task::Messages(plan));
         }
+        &Change::GiveUpHidden(id) => {
+            if let Some(tree) = open(pages)?.tree {
+                transfer::hidden::destroy(pages, tree, id)?;
+            }
+        }
+        Change::SetNamespace(namespace) => accounts::set_namespace(pages, address, namespace)?,
         Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,
         Change::Transfer { transfer, step } => {
             let mut mailbox = open(pages)?.with_closed_folders();
@@ -392,7 +412,7 @@ fn apply(
                 mailbox: &mut mailbox,
                 address,
                 id: *transfer,
-                timeline: now.timeline,
+                now,
             };
             return match transfer.take(pages, step)? {
                 transfer::Outcome::Answered(answer) => Ok(Some(*answer)),

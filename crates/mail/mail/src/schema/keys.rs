@@ -24,6 +24,7 @@
 //! 22, sending id                     a redirect in the outbox
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
+//! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out of its folder
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -51,6 +52,7 @@ const SENDING: u8 = 21;
 pub(crate) const OUTBOX: u8 = 22;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
+pub(crate) const HIDDEN: u8 = 40;
 /// What the keys of all uploads start with.
 pub(crate) const UPLOADS: &[u8] = &[UPLOAD];
 

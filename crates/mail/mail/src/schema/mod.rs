@@ -8,6 +8,7 @@
 pub(crate) mod keys;
 pub(crate) mod level;
 mod mailbox;
+mod moved_in;
 mod outbox;
 mod receipts;
 pub(crate) mod records;
@@ -21,6 +22,7 @@ mod untagged;
 mod values;
 
 pub(crate) use mailbox::*;
+pub(crate) use moved_in::*;
 pub(crate) use outbox::*;
 pub(crate) use receipts::*;
 use records::Single;

@@ -4,7 +4,7 @@ use candor_store::{Epoch, PageId};
 
 use super::Spent;
 use super::tagged::{fields, record, variants};
-use crate::{Access, Account, AppPassword, FolderId, Owner};
+use crate::{Access, Account, AppPassword, FolderId, Namespace, Owner};
 
 record! {
     /// An account, in the directory.
@@ -19,6 +19,7 @@ record! {
         6 => access: Access,
         /// The timeline in which its UIDVALIDITYs are shown as they are stored. See `validity`.
         7 => validity_stamp: Option<Epoch>,
+        10 => namespace: Namespace,
     }
 
     /// Of all deleted accounts.

@@ -167,6 +167,7 @@ layouts! {
                 _ => Err(Unreadable::Malformed),
             })?.unwrap_or_default(),
             validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
+            namespace: crate::Namespace::PLAIN,
         }
     };
     Highest = |from| {

@@ -4,7 +4,7 @@ use candor_store::MAX_JOB_PAGES;
 use candor_tree::{KeyRange, Progress};
 
 use super::support::*;
-use crate::folder::names::{MAX_LIST_BYTES, MAX_NAME_BYTES, MAX_NAMES};
+use crate::folder::names::{MAX_LIST_BYTES, MAX_NAMES};
 use crate::job::Stop;
 use crate::job::meter::Meter;
 use crate::request;

@@ -7,6 +7,7 @@ mod crossings;
 mod exactly_once;
 mod filters;
 mod forged;
+pub(crate) mod hidden;
 mod hierarchy;
 mod limits;
 mod long_changes;

@@ -153,8 +153,8 @@ fn a_later_pass_changes_only_above_what_sessions_saw() {
 fn late_steps_destroy_nothing() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let folder = lone.transfer("Work", KEPT);
-    let (uids, name) = (vec![Uid(3)], "Work".to_owned());
-    let late = [Step::Remove { folder, uids }, Step::Delete { name }];
+    let name = "Work".to_owned();
+    let late = [super::hidden::hide(folder, &name, 3), Step::Delete { name }];
     for step in late.clone() {
         assert!(is_invalid(lone.step(FIRST, step)));
     }
@@ -190,8 +190,9 @@ fn other_mail_is_never_taken_over_or_discarded() {
     lone.expunge(ANN, folder, set(10_000..=10_000));
     lone.step(SECOND, discard()).unwrap();
     assert!(is_invalid(lone.begin(SECOND, INBOX, KEPT)));
-    let uids = vec![Uid(3), Uid(9000)];
-    lone.step(SECOND, Step::Remove { folder, uids }).unwrap();
+    let (name, uids) = (INBOX.into(), vec![Uid(3), Uid(9000)]);
+    lone.step(SECOND, Step::Hide { folder, name, uids })
+        .unwrap();
     lone.begin(SECOND, INBOX, KEPT).unwrap();
     lone.step(SECOND, add_one(folder, 3, 70)).unwrap();
     lone.step(SECOND, finish(folder, 1, 1)).unwrap();

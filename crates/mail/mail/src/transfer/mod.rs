@@ -3,10 +3,12 @@
 //! From `Begin` to `Finish` the folder is *closed*: sessions and deliveries are told to try again.
 //! So messages may come in any order, and nobody sees half of them.
 
+pub(crate) mod expiry;
+pub(crate) mod hidden;
 pub(crate) mod origin;
 pub(crate) mod past_transfers;
 
-use candor_store::{Epoch, ReadPages, WritePages};
+use candor_store::{ReadPages, WritePages};
 
 use crate::account::accounts::MAX_SEED;
 use crate::account::limits;
@@ -14,13 +16,14 @@ use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::{expunges, folders, names};
-use crate::job::{Result, Stop};
-use crate::message::{append, flags, stored};
+use crate::job::{Result, Stop, Time};
+use crate::message::{append, flags};
 use crate::schema::{
-    Charge, Entry, FolderState, Origin, Past, SourceValidity, Task, keys, records,
+    Charge, Entry, FolderState, Hidden, Origin, Past, SourceValidity, Task, keys, records,
 };
 use crate::{
-    Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
+    Address, Answer, Change, FolderId, HiddenId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES,
+    MAX_STEP_MESSAGES, Update,
 };
 use crate::{ModSeq, NewMessage, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
@@ -33,7 +36,7 @@ pub(crate) struct Transfer<'m, 'a> {
     pub mailbox: &'m mut Mailbox<'a>,
     pub address: &'a Address,
     pub id: TransferId,
-    pub timeline: Epoch,
+    pub now: Time,
 }
 
 impl Transfer<'_, '_> {
@@ -52,7 +55,7 @@ impl Transfer<'_, '_> {
             } => {
                 let traits = (is_validity_shared, is_vouched_for);
                 self.begin(pages, name, seen, uid_validity, traits)?;
-                let origins = self.mailbox.origins(pages, std::slice::from_ref(name))?;
+                let origins = self.mailbox.origins(pages, std::slice::from_ref(name), 0)?;
                 return Ok(Outcome::Answered(Answer::Origins(origins).into()));
             }
             Step::Discard {
@@ -87,7 +90,15 @@ impl Transfer<'_, '_> {
                 folder,
                 ref messages,
             } => self.update(pages, folder, messages)?,
-            Step::Remove { folder, ref uids } => self.remove(pages, folder, uids)?,
+            Step::Hide {
+                folder,
+                ref name,
+                ref uids,
+            } => self.hide(pages, folder, name, uids)?,
+            Step::Unhide(ref ids) => {
+                self.mailbox.shows_closed_folders = false;
+                (ids.iter()).try_for_each(|&id| self.mailbox.unhide(pages, id))?;
+            }
             Step::Finish {
                 folder,
                 uid_next,
@@ -95,7 +106,9 @@ impl Transfer<'_, '_> {
             } => self.finish(pages, folder, uid_next, highest_modseq)?,
             Step::Delete { ref name } => {
                 if let Some(named) = self.mailbox.named(pages, &canonical_name(name))? {
-                    self.held(pages, named.id, &[Phase::Discarded])?;
+                    if self.held(pages, named.id, &[Phase::Discarded])?.0.messages > 0 {
+                        return Err(Stop::invalid("a transfer deletes only an empty folder"));
+                    }
                     let task = self.mailbox.begin_removal(pages, name)?;
                     return Ok(Outcome::Begun(task.into()));
                 }
@@ -117,7 +130,7 @@ impl Transfer<'_, '_> {
         }
         let (name, tree) = (names::new_name(name)?, self.mailbox.ensure_tree(pages)?);
         let mut listing = directory::require(pages, self.address)?;
-        let validity = listing.original_validity(shown, self.timeline);
+        let validity = listing.original_validity(shown, self.now.timeline);
         // Later folders, and later accounts of this name, get higher UIDVALIDITYs.
         if u64::from(validity.0) <= MAX_SEED {
             let last = &mut self.mailbox.header.last_folder;
@@ -159,7 +172,7 @@ impl Transfer<'_, '_> {
             _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
         };
         Past::edit(pages, tree, |it| {
-            it.timeline.get_or_insert(self.timeline);
+            it.timeline.get_or_insert(self.now.timeline);
             it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
             if before.origin.is_none() && before.uid_next > Uid(1) {
                 it.spent.insert(crate::folder::validity::original(&before));
@@ -198,13 +211,13 @@ impl Transfer<'_, '_> {
         validity: UidValidity,
         is_vouched_for: bool,
     ) -> Result<bool> {
-        let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.timeline);
+        let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.now.timeline);
         let former = former::spent(pages, self.address)?;
         let listing = directory::require(pages, self.address)?;
         let is_doubtful = own.is_doubtful
             || former.is_doubtful
             || validity.0 <= graveyard::highest_forgotten(pages)?.0
-            || doubt::may_lack_history(pages, &listing, self.timeline)?;
+            || doubt::may_lack_history(pages, &listing, self.now.timeline)?;
         Ok(own.contains(validity) || former.contains(validity) || (is_doubtful && !is_vouched_for))
     }
 
@@ -224,7 +237,8 @@ impl Transfer<'_, '_> {
             _ => return Err(Stop::invalid("the folder has mail of its own")),
         };
         let listing = directory::require(pages, self.address)?;
-        if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.timeline) {
+        if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.now.timeline)
+        {
             Past::edit(pages, self.mailbox.tree()?, |past| {
                 past.spent.insert(origin.source_validity());
                 // An export has the folder's own.
@@ -302,14 +316,28 @@ impl Transfer<'_, '_> {
         self.conclude(pages, edit)
     }
 
-    fn remove(&mut self, pages: &mut dyn WritePages, id: FolderId, uids: &[Uid]) -> Result<()> {
+    fn hide(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        name: &str,
+        uids: &[Uid],
+    ) -> Result<()> {
         let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
-        let tree = self.mailbox.tree()?;
+        let (tree, name) = (self.mailbox.tree()?, names::new_name(name)?);
+        let due = expiry::schedule(pages, self.address, self.now)?;
         let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
         for &uid in uids {
             if let Some(entry) = self.find(pages, id, uid)? {
                 edit.remove(pages, uid, &entry)?;
-                stored::release(pages, tree, entry.stored)?;
+                let id = HiddenId {
+                    due,
+                    folder: id,
+                    uid,
+                    stored: entry.stored.0,
+                };
+                let folder = name.clone();
+                hidden::hide(pages, tree, id, &Hidden { folder, entry })?;
             }
         }
         self.conclude(pages, edit)
@@ -391,7 +419,7 @@ pub(crate) fn taken_folder(
         return Err(Stop::broken("a change has the receipt of another"));
     };
     let mailbox = Mailbox::open(pages, address)?.with_closed_folders();
-    let origins = mailbox.origins(pages, std::slice::from_ref(name))?;
+    let origins = mailbox.origins(pages, std::slice::from_ref(name), 0)?;
     match origins.first().and_then(|it| it.transfer) {
         Some(it) if it.id == *transfer => Ok(Answer::Origins(origins)),
         _ => Err(taken_over()),

@@ -49,6 +49,7 @@ impl Mailbox<'_> {
         &self,
         pages: &mut dyn ReadPages,
         names: &[String],
+        skips: u64,
     ) -> Result<Vec<FolderOrigin>> {
         if names.len() > MAX_DESCRIBED {
             return Err(Stop::over_limit("too many folders are named at once"));
@@ -59,7 +60,9 @@ impl Mailbox<'_> {
                 Err(Stop::Refused(Refusal::NoSuchFolder)) => continue,
                 folder => folder?,
             };
+            let heeding = folder.heeding(skips)?;
             origins.push(FolderOrigin {
+                resumes_at: (heeding.next_uid(), heeding.highest_modseq),
                 transfer: self.transferred(pages, &folder)?,
                 folder: folder.describe(canonical_name(name)),
             });

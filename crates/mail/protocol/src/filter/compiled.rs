@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use candor_mail::{Address, Refusal};
-use candor_sieve::{Error, Message, Needs, Outcome, Script};
+use candor_mail::{Address, Namespace, Refusal};
+use candor_sieve::{Error, Folder, Message, Needs, Outcome, Script};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,6 +28,8 @@ pub(crate) struct Held {
     pub needs: Needs,
     form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
+    /// Absent if it names folders as they are stored.
+    namespace: Option<Arc<Namespace>>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +66,7 @@ impl Held {
             needs: script.needs,
             form: Form::Compiled(script),
             claim: None,
+            namespace: None,
         }
     }
 
@@ -71,7 +74,36 @@ impl Held {
         matches!(self.form, Form::Compiled(_))
     }
 
+    /// An account's own script names folders as its apps do. The site's is the same for all.
+    pub fn set_namespace(&mut self, namespace: &Namespace) {
+        if self.claim.is_some() && *namespace != Namespace::PLAIN {
+            self.namespace = Some(namespace.clone().into());
+        }
+    }
+
+    /// The message and the outcome have the names that are stored.
     pub fn run(&self, message: &Message, fuel: usize) -> Result<Outcome, Error> {
+        let Some(namespace) = &self.namespace else {
+            return self.run_as_written(message, fuel);
+        };
+        let folders = &Vec::from_iter(message.folders.iter().map(|it| Folder {
+            name: namespace.shown(&it.name),
+            uses: it.uses.clone(),
+        }));
+        let mut outcome = self.run_as_written(
+            &Message {
+                folders,
+                ..*message
+            },
+            fuel,
+        )?;
+        for filing in &mut outcome.filings {
+            filing.folder = namespace.stored_leniently(&filing.folder);
+        }
+        Ok(outcome)
+    }
+
+    fn run_as_written(&self, message: &Message, fuel: usize) -> Result<Outcome, Error> {
         match &self.form {
             Form::Compiled(script) => script.run(message, fuel),
             Form::Source { source, has_relay } => {
@@ -144,7 +176,12 @@ impl Compiled {
             }
         };
         let claim = Some(claim.into());
-        let held = Held { needs, form, claim };
+        let held = Held {
+            needs,
+            form,
+            claim,
+            namespace: None,
+        };
         if held.is_compiled() {
             self.cache.insert(source.into(), held.clone());
         }

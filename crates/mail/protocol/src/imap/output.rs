@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{Flags, ModSeq, UidSet};
+use candor_mail::{Flags, ModSeq, Namespace, UidSet};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::enabled::Enabled;
@@ -23,6 +23,8 @@ const MAX_RANGES_IN_A_LINE: usize = 350;
 pub struct Output {
     /// Kept here because it decides the form of responses.
     pub enabled: Enabled,
+    /// For the same reason. Absent if it is the plain one.
+    pub own_namespace: Option<Box<Namespace>>,
     text: Vec<u8>,
     /// Pieces of messages, each with its place in `text`. They are written from where they are.
     shared: Vec<(usize, Bytes)>,
@@ -40,6 +42,11 @@ pub struct Mark {
 }
 
 impl Output {
+    pub fn namespace(&self) -> &Namespace {
+        static PLAIN: Namespace = Namespace::PLAIN;
+        self.own_namespace.as_deref().unwrap_or(&PLAIN)
+    }
+
     pub fn put(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
         self.text.extend_from_slice(text.as_ref());
         self

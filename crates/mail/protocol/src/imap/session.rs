@@ -329,8 +329,13 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             Ok((account, incarnation)) => {
                 let (service, settings) = (self.service.clone(), &self.connection.settings);
                 let outflow = settings.outflow.clone();
-                self.user = Some(User::new(service, account, incarnation, outflow));
-                Ok(Done::With(capability::text(settings)))
+                let (user, done) = (
+                    User::new(service, account, incarnation, outflow),
+                    capability::text(settings),
+                );
+                self.connection.out.own_namespace = user.own_namespace().await?;
+                self.user = Some(user);
+                Ok(Done::With(done))
             }
             Err(denial) => {
                 self.failed_logins += u32::from(denial != Denial::Unavailable);

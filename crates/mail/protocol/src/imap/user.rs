@@ -1,8 +1,10 @@
 use std::sync::{Arc, OnceLock};
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
+use candor_mail::{Namespace, Query};
 
 use super::connection::{Connection, Fetcher};
+use super::outcome::Failure;
 use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::view::View;
@@ -25,6 +27,17 @@ impl<S: MailService> User<S> {
             incarnation,
             outflow,
             reader: OnceLock::new(),
+        }
+    }
+
+    /// `None` if it is the plain one. The session can't go on without knowing it.
+    pub async fn own_namespace(&self) -> Result<Option<Box<Namespace>>, Failure> {
+        if !self.incarnation.has_namespace() {
+            return Ok(None);
+        }
+        match self.ask(Operation::Query(Query::Namespace)).await {
+            Ok(Answer::Namespace(namespace)) => Ok(Some(namespace.into())),
+            _ => Err(Failure::Bye("[UNAVAILABLE] Try again later")),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Whose mail an address is, with or without a detail (`user+detail@domain`).
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal};
+use candor_mail::{Address, Answer, INBOX, Namespace, Operation, Query, Refusal};
 
 use super::Settings;
 use crate::MailService;
@@ -18,6 +18,15 @@ pub(super) struct Recipient {
 /// An account that can be sent the message.
 struct Found {
     script: Option<Bytes>,
+    namespace: Namespace,
+}
+
+impl Found {
+    async fn scripts(self, settings: &Settings, account: &Address) -> Result<Vec<Held>, Refusal> {
+        let mut scripts = settings.filter.scripts(account, self.script).await?;
+        (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
+        Ok(scripts)
+    }
 }
 
 impl PartialEq for Recipient {
@@ -40,10 +49,10 @@ impl Recipient {
         let plain = address.replace(is_only_for_details, "_");
         plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
         if let Ok(whole) = address.parse()
-            && let Some(Found { script }) = find_with_room(service, &whole, message_bytes).await?
+            && let Some(found) = find_with_room(service, &whole, message_bytes).await?
         {
             return Ok(Self {
-                scripts: settings.filter.scripts(&whole, script).await?,
+                scripts: found.scripts(settings, &whole).await?,
                 name: spell(&whole, address),
                 account: whole,
                 folder: INBOX.into(),
@@ -55,15 +64,14 @@ impl Recipient {
             let Ok(account) = given.parse() else {
                 continue;
             };
-            if let Some(Found { script }) = find_with_room(service, &account, message_bytes).await?
-            {
+            if let Some(found) = find_with_room(service, &account, message_bytes).await? {
                 let detail = &local[at + delimiter.len()..];
                 let is_folder =
                     settings.detail_folders && has_folder(service, &account, detail).await?;
                 let name = spell(&account, &given);
                 let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
                 return Ok(Self {
-                    scripts: settings.filter.scripts(&account, script).await?,
+                    scripts: found.scripts(settings, &account).await?,
                     account,
                     folder: if is_folder { detail } else { INBOX }.into(),
                     name: format!("{user}{delimiter}{detail}@{domain}"),
@@ -129,7 +137,9 @@ async fn find_with_room(
         }) if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes => {
             Err(Refusal::OverQuota)
         }
-        Ok(Answer::Recipient { script, .. }) => Ok(Some(Found { script })),
+        Ok(Answer::Recipient {
+            script, namespace, ..
+        }) => Ok(Some(Found { script, namespace })),
         Ok(_) => Err(Refusal::Unavailable),
         Err(Refusal::NoSuchAccount) => Ok(None),
         Err(other) => Err(other),

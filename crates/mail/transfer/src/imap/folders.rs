@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use candor_mail::{INBOX, SEPARATOR, Uses, canonical_name};
+use candor_mail::{INBOX, Namespace, SEPARATOR, Uses, mended_name};
 use candor_protocol::imap::spelling::{USES, utf7};
 
 use super::ImapSource;
@@ -14,22 +14,62 @@ use crate::{Error, Omitted, Result, SourceFolder, Survey};
 const MAX_NAME_BYTES: usize = 4096;
 
 struct Listed {
-    name: String,
+    /// As apps show it.
+    shown: String,
+    separator: Option<char>,
     uses: Uses,
     is_folder: bool,
 }
 
+/// What NAMESPACE says.
+#[derive(Default)]
+struct Namespaces {
+    /// Each prefix, with its separator.
+    personal: Vec<(String, Option<char>)>,
+    /// The prefixes of other people's mail, as they are sent.
+    foreign: Vec<String>,
+}
+
+impl Listed {
+    fn stored_name(&self, namespace: &Namespace) -> String {
+        // Another namespace of the source may have another separator.
+        let shown = match self.separator {
+            Some(own) => self.shown.replace(own, &namespace.separator().to_string()),
+            None => self.shown.clone(),
+        };
+        mended_name(&namespace.stored_leniently(&shown))
+    }
+}
+
+impl Namespaces {
+    /// Without a prefix every name stays as it is, so such a one is preferred.
+    fn choose(&self, inbox: Option<&Listed>, survey: &mut Survey) -> Namespace {
+        let personal = self.personal.iter().min_by_key(|it| !it.0.is_empty());
+        let (prefix, separator) = personal.map_or(("", None), |it| (&it.0, it.1));
+        let separator = separator.or(inbox.and_then(|it| it.separator));
+        let separator = separator.unwrap_or(SEPARATOR);
+        Namespace::new(prefix, separator).unwrap_or_else(|why| {
+            let what = format!("the prefix {prefix:?} with the separator {separator:?}, as {why}");
+            survey.left_out.insert(Omitted::Identity.of(what));
+            Namespace::new("", separator).unwrap_or_default()
+        })
+    }
+}
+
 impl ImapSource {
     pub(super) async fn survey_folders(&mut self) -> Result<Survey> {
-        let foreign = self.foreign_prefixes().await?;
-        let mut survey = Survey::new(self.excluded.clone());
+        let namespaces = self.namespaces().await?;
+        let foreign = &namespaces.foreign;
         let prefix_of = |name: &str| foreign.iter().find(|it| name.starts_with(it.as_str()));
         let has_uses = ["SPECIAL-USE", "LIST-EXTENDED"].map(|it| self.offered.contains(it));
         let options = match has_uses {
             [true, true] => " RETURN (SPECIAL-USE)",
             _ => "",
         };
-        for (source_name, listed) in self.list_names("LIST", options).await? {
+        let (names, mut survey) = (self.list_names("LIST", options).await?, Survey::default());
+        let namespace = namespaces.choose(names.get(INBOX), &mut survey);
+        survey.excluded = self.excluded.also_as_stored(&namespace);
+        for (source_name, listed) in names {
             if !listed.is_folder {
                 continue;
             }
@@ -38,56 +78,62 @@ impl ImapSource {
                 survey.left_out.insert(Omitted::Unwanted.of(what));
                 continue;
             }
-            if survey.excludes(&listed.name, &source_name) {
+            let name = listed.stored_name(&namespace);
+            if survey.excludes(&name, &source_name) {
                 continue;
             }
             let opened = match self.examine(&source_name).await {
-                Err(refused @ Error::SourceRefused { .. }) if listed.name != INBOX => {
+                Err(refused @ Error::SourceRefused { .. }) if name != INBOX => {
                     let what = format!(
                         "folder {source_name:?}, as {refused}. If it is none, --exclude it"
                     );
-                    survey.pass_over(&listed.name, Omitted::Content.of(what));
+                    survey.pass_over(&name, Omitted::Content.of(what));
                     continue;
                 }
                 opened => opened,
             };
+            let shown = namespace.shown(&name);
+            if utf7::encode(&shown) != source_name {
+                survey.note_new_name(&listed.shown, &shown);
+            }
             survey.folders.push(SourceFolder {
-                uid_validity: opened.map_err(Error::in_folder(&listed.name))?.uid_validity,
-                name: listed.name,
+                uid_validity: opened.map_err(Error::in_folder(&name))?.uid_validity,
+                resumes_at: None,
+                name,
                 uses: listed.uses,
                 source_name,
             });
         }
         for (source_name, listed) in self.list_names("LSUB", "").await? {
-            if prefix_of(&source_name).is_none()
-                && !self.excluded.covers(&listed.name, &source_name)
-            {
-                survey.subscriptions.insert(listed.name);
+            let name = listed.stored_name(&namespace);
+            if prefix_of(&source_name).is_none() && !survey.excluded.covers(&name, &source_name) {
+                survey.subscriptions.insert(name);
             }
         }
+        survey.namespace = Some(namespace);
         Ok(survey)
     }
 
-    /// Those of the namespaces that hold other people's mail.
-    async fn foreign_prefixes(&mut self) -> Result<Vec<String>> {
-        let mut prefixes = Vec::new();
+    async fn namespaces(&mut self) -> Result<Namespaces> {
+        let mut found = Namespaces::default();
         let note = |response| {
             if let Response::Data(values) = response
-                && let [word, _personal, foreign @ ..] = &values[..]
+                && let [word, personal, foreign @ ..] = &values[..]
                 && word.is("NAMESPACE")
             {
-                let namespaces = foreign.iter().filter_map(Value::list).flatten();
-                prefixes = (namespaces.filter_map(|it| it.list()?.first()?.bytes()))
-                    .filter(|prefix| !prefix.is_empty())
-                    .map(|prefix| String::from_utf8_lossy(prefix).into_owned())
-                    .collect();
+                let personal = parse_namespaces(personal).map(|(it, by)| (decode(&it), by));
+                let foreign = foreign.iter().flat_map(parse_namespaces).map(|it| it.0);
+                found = Namespaces {
+                    personal: personal.collect(),
+                    foreign: foreign.filter(|it| !it.is_empty()).collect(),
+                };
             }
             Ok(())
         };
         if self.offered.contains("NAMESPACE") {
             (self.connection.run("NAMESPACE", &[b"NAMESPACE"], note)).await?;
         }
-        Ok(prefixes)
+        Ok(found)
     }
 
     /// By the source's own names.
@@ -115,6 +161,26 @@ impl ImapSource {
     }
 }
 
+fn parse_namespaces(all: &Value) -> impl Iterator<Item = (String, Option<char>)> {
+    all.list().into_iter().flatten().filter_map(|one| {
+        let (prefix, rest) = one.list()?.split_first()?;
+        let prefix = String::from_utf8_lossy(prefix.bytes()?).into_owned();
+        Some((prefix, rest.first().and_then(parse_separator)))
+    })
+}
+
+fn parse_separator(value: &Value) -> Option<char> {
+    match value.bytes()?[..] {
+        [separator] => Some(separator.into()),
+        _ => None,
+    }
+}
+
+/// Some servers send UTF-8, or a bare ampersand.
+fn decode(spelled: &str) -> String {
+    utf7::decode(spelled.as_bytes()).unwrap_or_else(|| spelled.to_owned())
+}
+
 fn parse_listed(values: &[Value]) -> Option<(String, Listed)> {
     let [_, attributes, separator, spelled, ..] = values else {
         return None;
@@ -122,14 +188,14 @@ fn parse_listed(values: &[Value]) -> Option<(String, Listed)> {
     let (attributes, spelled) = (attributes.list()?, str::from_utf8(spelled.bytes()?).ok()?);
     (spelled.len() <= MAX_NAME_BYTES).then_some(())?;
     let has = |attribute| attributes.iter().any(|it| it.is(attribute));
-    // Some servers send UTF-8, or a bare ampersand.
-    let mut name = utf7::decode(spelled.as_bytes()).unwrap_or_else(|| spelled.to_owned());
-    if let &[separator] = &separator.bytes()?[..] {
-        name = name.replace(char::from(separator), SEPARATOR.encode_utf8(&mut [0; 4]));
+    let (mut shown, separator) = (decode(spelled), parse_separator(separator));
+    if separator.is_some_and(|it| shown.ends_with(it)) {
+        shown.pop();
     }
     let uses = USES.iter().filter(|(_, attribute)| has(attribute));
     let listed = Listed {
-        name: canonical_name(name.strip_suffix(SEPARATOR).unwrap_or(&name)),
+        shown,
+        separator,
         uses: uses.fold(Uses::NONE, |all, &(one, _)| all.with(one)),
         is_folder: !has("\\Noselect") && !has("\\NonExistent"),
     };

@@ -99,11 +99,13 @@ async fn write_folder(
     for part in ["cur", "new", "tmp"].map(|part| path.join(part)) {
         fs::create_dir(&part).map_err(Error::file(part))?;
     }
+    let (least_uid, least_modseq) = folder.resumes_at.unzip();
+    let uid_next = listing.uid_next.max(least_uid.unwrap_or(listing.uid_next));
     let mut sink = Files {
         cur: path.join("cur"),
         keywords: Arc::new(commonest_keywords(&listing, folder, outcome)),
         validity: listing.uid_validity.0,
-        uid_list: format!("3 V{} N{}\n", listing.uid_validity.0, listing.uid_next.0),
+        uid_list: format!("3 V{} N{}\n", listing.uid_validity.0, uid_next.0),
     };
     let missing = pump(source, &listing.messages, &mut sink, progress).await?;
     if !missing.is_empty() {
@@ -111,7 +113,7 @@ async fn write_folder(
     }
     outcome.copied += (listing.messages.len() - missing.len()) as u64;
     outcome.copied_bytes += listed_bytes(&listing.messages) - listed_bytes(&missing);
-    if let Some(highest) = listing.highest_modseq {
+    if let Some(highest) = listing.highest_modseq.max(least_modseq) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         put(&path, INDEX_LOG, empty_log(highest, now.as_secs() as u32))?;
     }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use candor_mail::{INBOX, InternalDate, MAX_LEVELS, ModSeq, Uid, UidValidity, Uses};
+use candor_mail::{Namespace, mended_name};
 use rustix::fs::{FileType, Stat};
 
 use super::directory::{Directory, kind};
@@ -34,6 +35,8 @@ pub struct MaildirSource {
     /// Otherwise a file that has not the size in its name counts as cut off, or packed.
     pub has_inexact_sizes: bool,
     pub excluded: Excluded,
+    /// That of the server which has served the Maildir, if the operator says it.
+    pub namespace: Option<Namespace>,
     root: PathBuf,
     /// The folder that was listed last, and its files.
     listed: Arc<(String, BTreeMap<Uid, FileName>)>,
@@ -54,6 +57,7 @@ impl MaildirSource {
         Self {
             has_inexact_sizes: false,
             excluded: Excluded::default(),
+            namespace: None,
             root,
             listed: Arc::default(),
         }
@@ -63,7 +67,9 @@ impl MaildirSource {
 impl Source for MaildirSource {
     async fn survey(&mut self) -> Result<Survey> {
         let (root, excluded) = (self.root.clone(), self.excluded.clone());
-        off_thread(move || survey(&Directory::root(&root)?, excluded)).await
+        let mut survey = off_thread(move || survey(&Directory::root(&root)?, excluded)).await?;
+        survey.namespace = self.namespace.clone();
+        Ok(survey)
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
@@ -125,7 +131,9 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
         }
         let validity = folder.uid_list()?.map(|it| it.validity);
         if folder.parts.iter().any(Option::is_some) {
+            let name = survey.mend(name);
             survey.folders.push(SourceFolder {
+                resumes_at: None,
                 uid_validity: validity.unwrap_or(UNOPENED_VALIDITY),
                 uses: Uses::NONE,
                 name,
@@ -144,7 +152,8 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
     }
     (survey.folders).sort_by_cached_key(|it| (it.name.clone(), it.source_name.clone()));
     let subscriptions = root.read_text(SUBSCRIPTIONS)?.unwrap_or_default();
-    survey.subscriptions = format::parse_subscriptions(&subscriptions);
+    let subscriptions = format::parse_subscriptions(&subscriptions);
+    survey.subscriptions = subscriptions.iter().map(|it| mended_name(it)).collect();
     (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
     Ok(survey)
 }

@@ -88,32 +88,34 @@ async fn a_source_without_any_mail_empties_no_account_unless_it_may() {
 }
 
 #[tokio::test]
-async fn a_source_that_has_lost_most_of_its_mail_is_not_mirrored_unless_it_may() {
-    let (source, target) = migrated().await;
-    (0..10).for_each(|_| source.append("a", 10, Vec::new()));
-    pass(&mut source.account(), &target).await.unwrap();
-    source.act((11, 1, 3));
-    pass(&mut source.account(), &target).await.unwrap();
-    let name = NAMES[3].into();
-    source.change(Change::DeleteFolder { name });
-    (0..10).for_each(|_| source.append(INBOX, 10, Vec::new()));
-    let error = pass(&mut source.account(), &target).await.unwrap_err();
-    assert!(error.to_string().contains("1 of the 12"), "{error}");
-    assert_eq!(target.counts().await, [11, 1]);
-    pass_with(&mut source.account(), &target, true)
-        .await
-        .unwrap();
-    assert_eq!(target.counts().await, [11]);
+async fn a_purge_of_any_size_after_a_cut_over_that_left_no_mark_is_put_back() {
+    for more in [0, 10] {
+        let (source, target) = migrated().await;
+        (0..more).for_each(|it| source.append("a", 20 + it, Vec::new()));
+        pass(&mut source.account(), &target).await.unwrap();
+        let before = target.all_mail().await;
+        source.change(Change::DeleteFolder { name: "a".into() });
+        let outcome = pass(&mut source.account(), &target).await.unwrap();
+        assert_eq!(
+            (outcome.hidden, target.counts().await),
+            (1 + more as u64, vec![1])
+        );
+        target.unhide_all().await;
+        assert_eq!(target.all_mail().await, before);
+        assert_eq!(target.counts().await, [1, 1 + more]);
+    }
 }
 
-// Known issue, expected to fail: both sides look just as after a user's own expunges.
 #[tokio::test]
-#[should_panic(expected = "the only copy is gone")]
-async fn a_smaller_purge_after_a_cut_over_that_left_no_mark_is_not_mirrored() {
+async fn a_cut_over_account_is_not_copied_again_under_another_prefix() {
     let (source, target) = migrated().await;
-    source.expunge(1, !0);
-    _ = pass(&mut source.account(), &target).await;
-    assert_eq!(target.counts().await, [1, 1], "the only copy is gone");
+    target.account().cut_over().await.unwrap();
+    source.act((11, 1, 3));
+    let namespace = candor_mail::Namespace::new("INBOX.", '.').unwrap();
+    source.change(Change::SetNamespace(namespace));
+    let error = pass(&mut source.account(), &target).await.unwrap_err();
+    assert!(error.to_string().contains("nothing was changed"), "{error}");
+    assert_eq!(target.counts().await, [1, 1]);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod cut_over;
 mod maildirs;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -154,6 +155,22 @@ impl Store {
         }
     }
 
+    async fn all_mail(&self) -> BTreeSet<Bytes> {
+        let (mut account, mut all) = (self.account(), BTreeSet::new());
+        for folder in account.survey().await.unwrap().folders {
+            let listing = account.list(&folder).await.unwrap();
+            let mails = account.read(&listing.messages).await.unwrap();
+            all.extend(mails.into_iter().map(|it| it.content));
+        }
+        all
+    }
+
+    async fn unhide_all(&self) {
+        let hidden = self.account().hidden().await.unwrap();
+        self.account().unhide(hidden, true).await.unwrap();
+        assert_eq!(self.account().hidden().await.unwrap(), []);
+    }
+
     /// Of the folders that sessions can open, and that a pass has had.
     async fn listings(&self) -> Vec<(String, Listing)> {
         let (mut account, mut all) = (self.account(), Vec::new());
@@ -191,20 +208,6 @@ async fn differences(from: &Store, to: &Store, outcome: &Outcome) -> Vec<(String
         .collect()
 }
 
-/// Whether the source is empty, or lacks ten of the copy's messages.
-fn may_look_purged(copy: &[(String, Listing)], source: &[(String, Listing)]) -> bool {
-    let is_there = |name: &String, listing: &Listing, uid| {
-        let mut same = source.iter().filter(|it| it.0 == *name);
-        same.any(|(_, it)| {
-            it.uid_validity == listing.uid_validity && it.messages.iter().any(|it| it.uid == uid)
-        })
-    };
-    let gone = copy.iter().flat_map(|(name, listing)| {
-        (listing.messages.iter()).filter(|it| !is_there(name, listing, it.uid))
-    });
-    gone.count() >= 10 || source.iter().all(|it| it.1.messages.is_empty())
-}
-
 fn block_on(test: impl Future<Output = ()>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().build().unwrap().block_on(test);
@@ -222,10 +225,11 @@ proptest! {
     ) {
         block_on(async {
             let (source, target) = (Store::new(), Store::new());
+            let mut arrived = BTreeSet::new();
             for (acts, changes) in rounds {
                 acts.into_iter().for_each(|act| source.act(act));
                 let (old, new) = (target.listings().await, source.listings().await);
-                let may_delete = may_look_purged(&old, &new);
+                let may_delete = new.iter().all(|it| it.1.messages.is_empty());
                 let whole = [old, new].concat();
                 target.changes_left.store(changes, Relaxed);
                 _ = pass_with(&mut source.account(), &target, may_delete).await;
@@ -238,7 +242,10 @@ proptest! {
                 assert_eq!(target.listings().await, source.listings().await);
                 let again = pass(&mut source.account(), &target).await.unwrap();
                 assert_eq!([again.copied, again.updated, again.expunged], [0; 3]);
+                arrived.append(&mut target.all_mail().await);
             }
+            target.unhide_all().await;
+            assert!(target.all_mail().await == arrived, "a pass has destroyed mail");
         });
     }
 }
@@ -280,7 +287,11 @@ async fn a_dead_pass_is_shut_out_before_the_next_one_looks() {
     let (folder, uids) = (origins[0].folder.id, vec![candor_mail::Uid(1)]);
     let late = Change::Transfer {
         transfer: origins[0].transfer.unwrap().id,
-        step: candor_mail::Step::Remove { folder, uids },
+        step: candor_mail::Step::Hide {
+            folder,
+            name: INBOX.into(),
+            uids,
+        },
     };
     target.changes_left.store(i64::MAX, Relaxed);
     let mut haunted = Haunted(source.account(), target.clone(), Some(late));

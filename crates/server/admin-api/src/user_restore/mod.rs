@@ -138,6 +138,11 @@ async fn restore(
     let Answer::Revival(revival) = revive().await? else {
         return Err(reader::unexpected());
     };
+    if matches!(revival, Revival::Made | Revival::MadeLocked)
+        && let Answer::Namespace(namespace) = then.ask(Query::Namespace).await?
+    {
+        admin.change(&user, Change::SetNamespace(namespace)).await?;
+    }
     // Whose the account is counts only if it was asked after the account was pinned down.
     let service = Fenced::new(&admin.service, &user).await?;
     if !is_same_owner && revive().await? == Answer::Revival(Revival::Taken) {

@@ -1,5 +1,6 @@
 mod access;
 mod for_good;
+mod hidden;
 mod outbox;
 mod recent;
 mod renewal;

@@ -28,7 +28,7 @@ pub async fn append(
     let target = Target {
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
-        folder: stored_name(&command.folder, connection.out.enabled)?,
+        folder: stored_name(&command.folder, &connection.out)?,
         prefix: Bytes::new(),
         flags: message.flags.clone(),
         date: message.date.unwrap_or(now),

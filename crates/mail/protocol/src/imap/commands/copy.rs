@@ -47,7 +47,7 @@ async fn transfer(
     to: &Name,
     remove: bool,
 ) -> Result<Option<String>, Failure> {
-    let to = stored_name(to, selection.connection.out.enabled)?;
+    let to = stored_name(to, &selection.connection.out)?;
     let uids = selection.uids_to_change(target).await?;
     let is_by_sequence = target.has_sequence_numbers();
     if is_by_sequence {

@@ -1,9 +1,9 @@
 //! CREATE, DELETE, RENAME, SUBSCRIBE, UNSUBSCRIBE and NAMESPACE.
 
-use candor_mail::{Answer, Change, INBOX, SEPARATOR};
+use candor_mail::{Answer, Change, INBOX};
 
 use crate::imap::connection::Connection;
-use crate::imap::names::{announce, stored_name};
+use crate::imap::names::{announce, put_namespace, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::syntax::{Create, FolderChange, Name};
@@ -19,68 +19,61 @@ pub async fn change(
     selected: &mut Option<View>,
     command: FolderChange,
 ) -> Outcome {
-    let enabled = connection.out.enabled;
-    let stored = |name: &Name| stored_name(name, enabled);
-    let mut make = async |change| user.change(change, selected.as_mut(), connection).await;
-    match command {
+    let out = &connection.out;
+    let is_as_shown =
+        |name: &str, spelled: &Name| out.namespace().shown(name).as_bytes() == spelled.0;
+    let (change, announcement) = match command {
         FolderChange::Create(Create { name, uses }) => {
-            let spelled = without_last_separator(name);
-            let (name, uses) = (stored(&spelled)?, uses.ok_or(NO_SUCH_USE)?);
-            make(Change::CreateFolder {
-                name: name.clone(),
-                uses,
-            })
-            .await?;
-            if name.as_bytes() != spelled.0 {
-                announce(&mut connection.out, &[], &name, &spelled);
-            }
+            let spelled = without_last_separator(name, out);
+            let (name, uses) = (stored_name(&spelled, out)?, uses.ok_or(NO_SUCH_USE)?);
+            let announced = (!is_as_shown(&name, &spelled)).then(|| (name.clone(), spelled));
+            (Change::CreateFolder { name, uses }, announced)
         }
         FolderChange::Delete(spelled) => {
-            let name = stored(&spelled)?;
-            let deleted = match make(Change::DeleteFolder { name: name.clone() }).await? {
-                Answer::FolderDeleted(folder) => folder,
-                other => return Err(Failure::unexpected(other)),
-            };
-            // Other sessions that have it selected are ended, since they can't expect this.
-            if selected.take_if(|view| view.folder() == deleted).is_some() {
-                (connection.out).put("* OK [CLOSED] The selected folder has been deleted\r\n");
-            }
-            if name.as_bytes() != spelled.0 {
-                announce(&mut connection.out, &["\\NonExistent"], &name, &spelled);
-            }
+            let name = stored_name(&spelled, out)?;
+            let announced = (!is_as_shown(&name, &spelled)).then(|| (name.clone(), spelled));
+            (Change::DeleteFolder { name }, announced)
         }
         FolderChange::Rename { from: old, to: new } => {
-            let new = without_last_separator(new);
-            let (from, to) = (stored(&old)?, stored(&new)?);
+            let new = without_last_separator(new, out);
+            let (from, to) = (stored_name(&old, out)?, stored_name(&new, out)?);
             // INBOX stays, so to the client the other folder is a new one.
-            let known_as = if from == INBOX { new } else { old };
-            make(Change::RenameFolder {
-                from,
-                to: to.clone(),
-            })
-            .await?;
-            announce(&mut connection.out, &[], &to, &known_as);
+            let announced = (to.clone(), if from == INBOX { new } else { old });
+            (Change::RenameFolder { from, to }, Some(announced))
         }
         FolderChange::Subscribe(name) => {
-            let name = stored(&without_last_separator(name))?;
-            make(Change::Subscribe { name }).await?;
+            let name = stored_name(&without_last_separator(name, out), out)?;
+            (Change::Subscribe { name }, None)
         }
         FolderChange::Unsubscribe(name) => {
-            let name = stored(&without_last_separator(name))?;
-            make(Change::Unsubscribe { name }).await?;
+            let name = stored_name(&without_last_separator(name, out), out)?;
+            (Change::Unsubscribe { name }, None)
         }
+    };
+    let mut attributes = &[][..];
+    if let Answer::FolderDeleted(deleted) =
+        user.change(change, selected.as_mut(), connection).await?
+    {
+        attributes = &["\\NonExistent"];
+        // Other sessions that have it selected are ended, since they can't expect this.
+        if selected.take_if(|view| view.folder() == deleted).is_some() {
+            (connection.out).put("* OK [CLOSED] The selected folder has been deleted\r\n");
+        }
+    }
+    if let Some((name, known_as)) = announcement {
+        announce(&mut connection.out, attributes, &name, &known_as);
     }
     Ok(Done::Plainly)
 }
 
 /// A separator at the end only says that the client means to put folders inside.
-fn without_last_separator(mut name: Name) -> Name {
-    name.0.pop_if(|last| char::from(*last) == SEPARATOR);
+fn without_last_separator(mut name: Name, out: &Output) -> Name {
+    name.0
+        .pop_if(|last| char::from(*last) == out.namespace().separator());
     name
 }
 
-/// There is only the user's own.
 pub fn namespace(out: &mut Output) -> Outcome {
-    out.put(format!("* NAMESPACE ((\"\" \"{SEPARATOR}\")) NIL NIL\r\n"));
+    put_namespace(out);
     Ok(Done::Plainly)
 }

@@ -33,7 +33,7 @@ pub async fn select(
     }
     out.enabled.condstore |= command.enables_condstore;
     close(selected, out);
-    let name = stored_name(&command.name, out.enabled)?;
+    let name = stored_name(&command.name, out)?;
     let (query, recent) = match command.is_read_only || out.enabled.rev2 {
         true => (Query::Open { name }, Recent::default()),
         false => (

@@ -20,7 +20,7 @@ pub async fn status(
     items: &[StatusItem],
 ) -> Outcome {
     let out = &mut connection.out;
-    let name = stored_name(&name, out.enabled)?;
+    let name = stored_name(&name, out)?;
     let query = Operation::Query(Query::Folder { name });
     let folder = match user.ask_watching(query, view, out).await? {
         Answer::Folder(folder) => folder,

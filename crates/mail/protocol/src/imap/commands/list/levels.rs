@@ -1,12 +1,13 @@
 //! Sets of the levels of one name. Level 0 stands for its topmost ancestor, and the last level for
 //! the name itself.
 
-use candor_mail::MAX_LEVELS;
+use candor_mail::MAX_NAMESPACE_PREFIX_BYTES;
 
-const _: () = assert!(MAX_LEVELS <= u64::BITS as usize);
+const MAX_LEVELS: usize = candor_mail::MAX_LEVELS + MAX_NAMESPACE_PREFIX_BYTES / 2;
+const _: () = assert!(MAX_LEVELS <= u128::BITS as usize);
 
 #[derive(Clone, Copy, Default)]
-pub struct Levels(u64);
+pub struct Levels(u128);
 
 impl Levels {
     pub const NONE: Self = Self(0);
@@ -28,6 +29,6 @@ impl Levels {
     }
 }
 
-fn bit(level: usize) -> u64 {
+fn bit(level: usize) -> u128 {
     if level < MAX_LEVELS { 1 << level } else { 0 }
 }

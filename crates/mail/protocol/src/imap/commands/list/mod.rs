@@ -9,13 +9,12 @@ mod pattern;
 
 use std::time::Duration;
 
-use candor_mail::{Answer, Folder, ListedName, MAX_DESCRIBED, Operation, Query};
+use candor_mail::{Answer, Folder, INBOX, ListedName, MAX_DESCRIBED, Operation, Query};
 use tokio::time::sleep;
 
 use super::status::put_status;
 use crate::imap::connection::Connection;
-use crate::imap::enabled::Enabled;
-use crate::imap::names::{put_listed, stored_name};
+use crate::imap::names::{decoded, put_listed};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::search_budget::Pace;
@@ -44,11 +43,16 @@ pub async fn list(
     }
     let settings = connection.settings.clone();
     let mut pace = Pace::new(&settings.searches, &user.account);
-    let names = names(out, user, view, &command, &mut pace).await?;
+    let mut names = names(out, user, view, &command, &mut pace).await?;
+    if !out.namespace().prefix().is_empty() {
+        // All the others are under the prefix, which may be under INBOX.
+        names.sort_by_key(|it| it.name != INBOX);
+        (names.iter_mut()).for_each(|it| it.name = out.namespace().path(&it.name));
+    }
     let mut memory = pace.memory();
     let bytes = names.iter().map(|it| size_of::<Row>() + it.name.len());
     memory.claim(bytes.sum())?;
-    let patterns = compile(&command, out.enabled)?;
+    let patterns = compile(&command, out)?;
     let mut rows = Vec::with_capacity(names.len());
     for listed in names.into_iter().rev() {
         pace.step().await?;
@@ -92,7 +96,7 @@ async fn names(
     pace.wait_for(read_and_rest).await
 }
 
-fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {
+fn compile(command: &List, out: &Output) -> Result<Patterns, Failure> {
     let Name(reference) = &command.reference;
     let bytes = |Name(pattern): &Name| reference.len() + pattern.len() + 1;
     if command.patterns.iter().map(bytes).sum::<usize>() > MAX_PATTERN_BYTES {
@@ -101,8 +105,8 @@ fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {
     let mut patterns = Patterns::default();
     for Name(pattern) in command.patterns.iter().filter(|it| !it.0.is_empty()) {
         // One that is badly encoded is no error. It just matches nothing.
-        if let Ok(pattern) = stored_name(&Name([&reference[..], pattern].concat()), enabled) {
-            patterns.add(&pattern);
+        if let Ok(pattern) = decoded(&Name([&reference[..], pattern].concat()), out) {
+            patterns.add(&out.namespace().to_path(&pattern));
         }
     }
     Ok(patterns)
@@ -128,7 +132,9 @@ async fn respond(
             .is_some_and(|&next| std::ptr::eq(next, row))
         {
             let batch = undescribed.by_ref().take(MAX_DESCRIBED);
-            let names = batch.map(|row| row.listed.name.clone()).collect();
+            let namespace = connection.out.namespace();
+            let stored = |row: &Row| namespace.stored(&namespace.show_path(&row.listed.name));
+            let names = batch.filter_map(stored).collect();
             let folders = pace.wait_for(describe(user, names)).await?;
             described = folders.into_iter().peekable();
         }
@@ -141,7 +147,8 @@ async fn respond(
             out.put("\r\n");
         }
         // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
-        if let Some(folder) = described.next_if(|folder| folder.name == row.listed.name) {
+        let is_its = |folder: &Folder| out.namespace().path(&folder.name) == row.listed.name;
+        if let Some(folder) = described.next_if(is_its) {
             put_status(out, &connection.settings, &folder, &command.status);
         }
         pace.wait_for(connection.make_room()).await?;

@@ -1,0 +1,97 @@
+//! Destroys hidden mail once its time is up.
+//!
+//! No wall clock decides that. The database counts the seconds that its actives have served, which
+//! can only fall behind. The graveyard's tree has that count, and the accounts by the hour at which
+//! they are due. If either is lost, mail is kept for longer.
+
+use std::time::Duration;
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{KeyRange, Progress, Tree};
+
+use crate::account::directory;
+use crate::account::graveyard::{DUE, SERVED, TREE};
+use crate::job::meter::{CHANGE_WORK, WriteMeter};
+use crate::job::stop::unless_damaged;
+use crate::job::{Result, Stop, Time};
+use crate::schema::{Served, records};
+use crate::transfer::hidden;
+use crate::{Address, HIDDEN_DAYS, HiddenId};
+
+pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
+const HIDDEN_SECONDS: u64 = HIDDEN_DAYS * 24 * 3600;
+const MAX_ACCOUNTS_AT_ONCE: usize = 256;
+
+impl Served {
+    fn read(pages: &mut dyn ReadPages) -> Result<Self> {
+        Ok(records::get(pages, TREE, SERVED)?.unwrap_or_default())
+    }
+
+    fn until(&self, now: Time) -> Self {
+        Self {
+            seconds: self.seconds.saturating_add(now.seconds_since(self.stamp)),
+            stamp: now.stamp(),
+        }
+    }
+}
+
+/// Returns when the mail that the account hides now is due.
+pub(crate) fn schedule(pages: &mut dyn WritePages, address: &Address, now: Time) -> Result<u64> {
+    let served = Served::read(pages)?.until(now);
+    records::put(pages, TREE, SERVED, &served)?;
+    let due = served.seconds.saturating_add(HIDDEN_SECONDS);
+    let hour = due.div_ceil(EXPIRY_INTERVAL.as_secs());
+    let key = [&[DUE][..], &hour.to_be_bytes(), address.as_str().as_bytes()].concat();
+    TREE.put(pages, &key, &[])?;
+    Ok(due)
+}
+
+pub(crate) fn seconds_until(pages: &mut dyn ReadPages, due: u64) -> Result<u64> {
+    Ok(due.saturating_sub(Served::read(pages)?.seconds))
+}
+
+/// Destroys some of what is due. An account whose root is damaged is left for a later call.
+pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
+    if records::first_key(pages, TREE, KeyRange::prefix(&[DUE]))?.is_none() {
+        return Ok(Progress::Done);
+    }
+    let (saved, interval) = (Served::read(pages)?, EXPIRY_INTERVAL.as_secs());
+    let served = saved.until(now);
+    let hour = served.seconds / interval;
+    if hour > saved.seconds / interval {
+        records::put(pages, TREE, SERVED, &served)?;
+    }
+    let end = [&[DUE][..], &(hour + 1).to_be_bytes()].concat();
+    let range = KeyRange::new(&[DUE][..]..&end[..]);
+    let keys = records::keys(pages, TREE, range, MAX_ACCOUNTS_AT_ONCE)?;
+    for key in &keys {
+        let address = (key.get(end.len()..)).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        let address = address.ok_or_else(|| Stop::broken("hidden mail is due for no address"))?;
+        while !pages.is_spent() {
+            pages.charge(CHANGE_WORK);
+            match unless_damaged(oldest(pages, &address))? {
+                Some(Some((tree, id))) if id.due <= served.seconds => {
+                    hidden::destroy(pages, tree, id)?;
+                }
+                Some(_) => {
+                    TREE.delete(pages, key)?;
+                    break;
+                }
+                None => break,
+            }
+        }
+    }
+    let was_cut_short = pages.is_spent() || keys.len() == MAX_ACCOUNTS_AT_ONCE;
+    Ok(match was_cut_short && pages.has_written() {
+        true => Progress::More,
+        false => Progress::Done,
+    })
+}
+
+fn oldest(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<(Tree, HiddenId)>> {
+    let Some(root) = directory::find(pages, address)?.and_then(|it| it.root) else {
+        return Ok(None);
+    };
+    let key = records::first_key(pages, Tree::at(root), hidden::all())?;
+    (key.map(|key| Ok((Tree::at(root), HiddenId::parse(&key)?)))).transpose()
+}

@@ -1,0 +1,144 @@
+//! Hidden mail: journal/hidden-mail.md.
+//!
+//! A transfer can't tell a user's expunges at the source from a purge of the source. So it destroys
+//! nothing: an entry leaves its folder for a list that no session sees and no quota counts, and
+//! keeps its reference to the stored message until it is put back or its time is up.
+
+use std::ops::Bound;
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{Key, KeyRange, Tree, join};
+
+use crate::account::disk_space;
+use crate::account::limits;
+use crate::account::mailbox::Mailbox;
+use crate::folder::folder_edit::FolderEdit;
+use crate::job::{Result, Stop};
+use crate::message::stored;
+use crate::schema::keys::HIDDEN;
+use crate::schema::{Charge, Hidden, records};
+use crate::transfer::expiry;
+use crate::{Flags, FolderId, HiddenId, HiddenMessage, MAX_STEP_MESSAGES, PIECE_BYTES};
+use crate::{Packed, Refusal, Uid, Uses};
+
+impl HiddenId {
+    pub(crate) fn key(self) -> Key {
+        join(&[
+            &[HIDDEN],
+            &self.due.to_be_bytes(),
+            &self.folder.0.to_be_bytes(),
+            &self.uid.0.to_be_bytes(),
+            &self.stored.to_be_bytes(),
+        ])
+    }
+
+    pub(crate) fn parse(key: &[u8]) -> Result<Self> {
+        let parse = || {
+            let (due, rest) = key.get(1..)?.split_first_chunk()?;
+            let (folder, rest) = rest.split_first_chunk()?;
+            let (uid, stored) = rest.split_first_chunk()?;
+            Some(Self {
+                due: u64::from_be_bytes(*due),
+                folder: FolderId(u32::from_be_bytes(*folder)),
+                uid: Uid(u32::from_be_bytes(*uid)),
+                stored: u64::from_be_bytes(stored.try_into().ok()?),
+            })
+        };
+        parse().ok_or_else(|| Stop::broken("a hidden message's key has the wrong length"))
+    }
+}
+
+pub(crate) fn all() -> KeyRange {
+    KeyRange::prefix(&[HIDDEN])
+}
+
+/// For an entry that has just left its folder.
+pub(crate) fn hide(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: HiddenId,
+    it: &Hidden,
+) -> Result<()> {
+    let bytes = it.folder.len() + it.entry.flags.keyword_bytes();
+    disk_space::require_for_entries(pages, limits::stored_bytes(bytes as u64))?;
+    records::put(pages, tree, &id.key(), it)
+}
+
+pub(crate) fn destroy(pages: &mut dyn WritePages, tree: Tree, id: HiddenId) -> Result<()> {
+    if let Some(Hidden { entry, .. }) = records::get(pages, tree, &id.key())? {
+        stored::release(pages, tree, entry.stored)?;
+        records::delete(pages, tree, &id.key())?;
+    }
+    Ok(())
+}
+
+impl Mailbox<'_> {
+    pub fn hidden(&self, pages: &mut dyn ReadPages, id: HiddenId) -> Result<Option<Hidden>> {
+        (self.tree).map_or(Ok(None), |tree| records::get(pages, tree, &id.key()))
+    }
+
+    pub fn list_hidden(
+        &self,
+        pages: &mut dyn ReadPages,
+        after: Option<HiddenId>,
+    ) -> Result<Vec<HiddenMessage>> {
+        let (Some(tree), mut listed) = (self.tree, Vec::new()) else {
+            return Ok(Vec::new());
+        };
+        let start = after.map_or_else(|| join(&[&[HIDDEN]]), HiddenId::key);
+        let bounds = (
+            Bound::Excluded(&start[..]),
+            Bound::Excluded(&[HIDDEN + 1][..]),
+        );
+        for key in records::keys(pages, tree, KeyRange::new(bounds), MAX_STEP_MESSAGES)? {
+            let (id, Hidden { folder, entry }) =
+                (HiddenId::parse(&key)?, records::require(pages, tree, &key)?);
+            listed.push(HiddenMessage {
+                id,
+                folder,
+                flags: entry.flags,
+                date: entry.date,
+                bytes: entry.bytes,
+                seconds_left: expiry::seconds_until(pages, id.due)?,
+            });
+        }
+        Ok(listed)
+    }
+
+    pub fn hidden_content(
+        &self,
+        pages: &mut dyn ReadPages,
+        id: HiddenId,
+        offset: u64,
+    ) -> Result<Packed> {
+        let Hidden { entry, .. } = self.hidden(pages, id)?.ok_or(Refusal::NoSuchMessage)?;
+        let piece = PIECE_BYTES as u64;
+        let wanted = offset..offset.saturating_add(piece);
+        stored::content(pages, self.tree()?, &entry, wanted, piece)
+    }
+
+    /// Under a new UID, since apps have been told that the old one is gone.
+    pub fn unhide(&mut self, pages: &mut dyn WritePages, id: HiddenId) -> Result<()> {
+        let Some(Hidden { folder, mut entry }) = self.hidden(pages, id)? else {
+            return Ok(());
+        };
+        if self.named(pages, &folder)?.is_none() {
+            self.create_folder(pages, &folder, Uses::NONE)?;
+            self.set_subscribed(pages, &folder, true)?;
+        }
+        let (tree, folder) = (self.tree()?, self.folder_named(pages, &folder)?);
+        folder.check_room(1, 1)?;
+        self.require_room(Charge {
+            mail_bytes: entry.bytes,
+            overhead_bytes: entry.overhead_bytes(),
+        })?;
+        disk_space::require_for_entries(pages, entry.overhead_bytes())?;
+        // Otherwise the next EXPUNGE would destroy it.
+        entry.flags.system &= !Flags::DELETED;
+        records::delete(pages, tree, &id.key())?;
+        let mut edit = FolderEdit::new(tree, folder, folder.next_modseq()?);
+        edit.add(pages, entry)?;
+        edit.finish(pages, &mut self.header)?;
+        self.save(pages)
+    }
+}
