@@ -352,6 +352,19 @@ class PausedNode(ClusterCase):
         time.sleep(4)
         self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)
 
+    def test_a_command_is_run_though_its_probe_takes_longer_than_a_call_may(self):
+        _, sender = self.active_and_passive()
+        waiter, router = sender.imap(USER), self.cluster.network.router
+        waiter.ok("CREATE Work")
+        sender.pause()
+        waiter.socket.sendall(b"a DELETE Work\r\n")
+        time.sleep(SETTLE_SECONDS)
+        router.run(f"ip link set {sender.host.cable} down")
+        sender.resume()
+        time.sleep(11)
+        router.run(f"ip link set {sender.host.cable} up")
+        self.assertIn(b"a OK", next((line for line in waiter.input if line.startswith(b"a ")), b"closed"))
+
     def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
         # A node that is slow to get its links back asks for its client anyway, so there are several tries.
         self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))

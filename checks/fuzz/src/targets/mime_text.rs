@@ -15,6 +15,7 @@ pub fn run(message: &[u8]) {
             let value = field.value();
             assert!(decode_header(&value).len() <= MAX_GROWTH * value.len());
             BaseSubject::of(&value);
+            assert!(!candor_mime::keywords(&value).is_empty());
             if let Some(date) = parse_date(&value) {
                 format_date(date.unix_seconds);
             }
@@ -40,6 +41,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "euc-kr",
         "gb18030",
         "koi8-r",
+        "iso-2022-jp-2",
     ];
     let in_charset =
         |name| format!("Content-Type: text/a; charset={name}\nA: =?{name}?q?=E9?=\n\n+AOk-\u{e9}");

@@ -376,3 +376,8 @@ fn every_wildcard_has_a_match_variable() {
         }"#;
     assert_eq!(run(script, "", LETTER).unwrap().filings[0].folder, "ijl");
 }
+
+#[test]
+fn a_script_may_begin_with_a_byte_order_mark() {
+    assert_eq!(run("\u{feff}discard;", "", LETTER), Ok(Outcome::default()));
+}

@@ -103,3 +103,27 @@ proptest! {
         BaseSubject::of(text.as_bytes());
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(2022),
+        ..ProptestConfig::with_cases(5000)
+    })]
+
+    #[test]
+    fn iso_2022_gives_the_same_text_however_it_is_cut(
+        text in r"(\x1b|\x1b\$|\x1b\$\(|[$().ABCDFINOPQ!~ \x0e\x0f\né]){0,30}",
+        piece_bytes in 1..5_usize,
+    ) {
+        let content = scan("Content-Type: text/a; charset=iso-2022-jp-2").root.content;
+        let decode = |bytes| crate::text::decode_body(&content, text.as_bytes(), bytes);
+        prop_assert_eq!(decode(piece_bytes), decode(1000));
+    }
+
+    #[test]
+    fn any_list_has_keywords_that_are_tokens(value in r#"[no ,;=()"\\é]{0,30}"#) {
+        let found = keywords(value.as_bytes());
+        prop_assert!(!found.is_empty());
+        prop_assert!(!found.concat().iter().any(|it| b" ,;=()\"\\".contains(it)));
+    }
+}

@@ -21,7 +21,7 @@ use crate::imap::per_account::PerAccount;
 
 const STRETCH: Duration = Duration::from_micros(500);
 const FREE_STRETCHES: u32 = 4;
-const PATIENCE: Duration = Duration::from_secs(10 * 60);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// Memory is claimed in steps of this. The first is free, so a small folder is never refused.
 const STEP_BYTES: usize = 256 * 1024;
@@ -107,7 +107,7 @@ impl<'a> Pace<'a> {
             free_stretches: FREE_STRETCHES,
             stretch_began: Instant::now(),
             silent_since: now,
-            deadline: now + PATIENCE,
+            deadline: now + SEARCH_TIMEOUT,
         }
     }
 

@@ -27,7 +27,7 @@ const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
 /// For all calls of a message together. Mail servers wait five minutes or more for the replies.
-const PATIENCE: Duration = Duration::from_secs(240);
+const MESSAGE_CALLS_TIMEOUT: Duration = Duration::from_secs(240);
 
 pub(super) struct Session<T, S> {
     connection: Connection<T>,
@@ -65,7 +65,7 @@ impl Transaction {
         let mut accounts = (self.recipients.iter().map(|it| &it.account)).chain(coming);
         let first = accounts.next();
         Patience::of(match accounts.all(|it| Some(it) == first) {
-            true => PATIENCE,
+            true => MESSAGE_CALLS_TIMEOUT,
             false => PATIENCE_WITH_OTHERS,
         })
     }

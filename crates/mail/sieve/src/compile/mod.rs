@@ -47,7 +47,8 @@ impl Script {
         }
         let line_at = |at| 1 + memchr::memchr_iter(b'\n', &source[..at]).count() as u32;
         let text = match (str::from_utf8(source), memchr::memchr(0, source)) {
-            (Ok(text), None) => text,
+            // Some editors begin a file with a byte order mark.
+            (Ok(text), None) => text.strip_prefix('\u{feff}').unwrap_or(text),
             (Ok(_), Some(at)) => return refuse(line_at(at), "a script has no NUL"),
             (Err(error), _) => return refuse(line_at(error.valid_up_to()), "this is not UTF-8"),
         };

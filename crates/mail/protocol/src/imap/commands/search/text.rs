@@ -66,21 +66,21 @@ impl<'a> Strings<'a> {
     ) -> Result<Vec<Option<bool>>, Failure> {
         let is_trivial =
             |(place, finder): &(&Place, Finder)| is_in_body(place) && finder.needle().is_empty();
-        let mut pass = Pass {
+        let mut scan = Scan {
             strings: self,
             found: self.sought.iter().map(is_trivial).collect(),
             is_envelope_whole: structure.is_envelope_whole,
             pace,
         };
-        pass.envelope(&structure.envelope).await?;
+        scan.envelope(&structure.envelope).await?;
         let is_whole = content.is_some();
         if let Some(content) = content {
-            pass.parts(structure, content).await?;
+            scan.parts(structure, content).await?;
         }
         let is_settled = |place| {
             is_whole || (structure.is_envelope_whole && matches!(place, &Place::Envelope(_)))
         };
-        let results = self.sought.iter().zip(pass.found);
+        let results = self.sought.iter().zip(scan.found);
         Ok(results
             .map(|((place, _), found)| (found || is_settled(place)).then_some(found))
             .collect())
@@ -91,7 +91,7 @@ fn is_in_body(place: &Place) -> bool {
     matches!(place, Place::Body | Place::Anywhere)
 }
 
-struct Pass<'a, 'pace> {
+struct Scan<'a, 'pace> {
     strings: &'a Strings<'a>,
     found: Vec<bool>,
     /// Otherwise its fields are looked at again in the header.
@@ -99,7 +99,7 @@ struct Pass<'a, 'pace> {
     pace: &'a mut Pace<'pace>,
 }
 
-impl Pass<'_, '_> {
+impl Scan<'_, '_> {
     fn seeks(&self, here: impl Fn(&Place) -> bool) -> bool {
         let mut sought = self.strings.sought.iter().zip(&self.found);
         sought.any(|((place, _), found)| !found && here(place))
