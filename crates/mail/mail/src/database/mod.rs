@@ -11,6 +11,7 @@ mod load;
 mod long_waits;
 mod shares;
 mod sizes;
+mod steps;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
@@ -38,7 +39,7 @@ use upkeep::Upkeep;
 
 /// A call that gets no further for this long is sent back. Only its sender can tell whether the
 /// client has waited as long: this node may have been frozen.
-const PATIENCE: Duration = Duration::from_secs(10);
+const STALLED_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -271,7 +272,7 @@ impl Database {
         let stuck = self
             .jobs
             .iter()
-            .filter(|(_, job)| now > job.progressed + PATIENCE);
+            .filter(|(_, job)| now > job.progressed + STALLED_CALL_TIMEOUT);
         for id in stuck.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.finish(id, Err(self.not_active()));
         }

@@ -10,7 +10,7 @@ use crate::account::mailbox::Mailbox;
 use crate::folder::marks::{self, Mark};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
-use crate::schema::keys::{self, History};
+use crate::schema::keys::{self, ChangeList};
 use crate::schema::{FolderState, records};
 use crate::{Expunged, ModSeq, Uid, UidSet};
 
@@ -38,7 +38,7 @@ pub(crate) fn record(
         .saturating_add(spare_bytes / RUN_BYTES)
         .min(MAX_RUNS);
     // The steps of a long change share one record.
-    let key = History::Expunges.key(folder.id, modseq, Uid(0));
+    let key = ChangeList::Expunges.key(folder.id, modseq, Uid(0));
     let mut runs: Runs = records::get(pages, tree, &key)?.unwrap_or_default();
     for &uid in uids {
         match runs.last_mut() {
@@ -53,12 +53,12 @@ pub(crate) fn record(
     records::put(pages, tree, &key, &runs)?;
 
     while folder.expunged_runs > most_runs {
-        let all = History::Expunges.after(folder.id, Default::default());
+        let all = ChangeList::Expunges.after(folder.id, Default::default());
         let oldest = records::keys(pages, tree, all, 1)?.pop();
         let oldest = oldest.ok_or_else(|| Stop::broken("the record of expunges is missing"))?;
         let runs: Runs = records::require(pages, tree, &oldest)?;
         folder.expunged_runs = reduce(folder.expunged_runs, runs.len() as u64)?;
-        folder.forgotten_expunge = History::parse(&oldest)?.0;
+        folder.forgotten_expunge = ChangeList::parse(&oldest)?.0;
         records::delete(pages, tree, &oldest)?;
     }
     Ok(())
@@ -70,7 +70,7 @@ pub(crate) fn forget_all(
     tree: Tree,
     folder: &mut FolderState,
 ) -> Result<()> {
-    let all = History::Expunges.after(folder.id, Default::default());
+    let all = ChangeList::Expunges.after(folder.id, Default::default());
     for key in records::keys(pages, tree, all, MAX_RUNS as usize)? {
         records::delete(pages, tree, &key)?;
     }
@@ -106,7 +106,7 @@ impl Mailbox<'_> {
         let mut uids = UidSet::new();
         if known < folder.last_expunge {
             let tree = self.tree()?;
-            let range = History::Expunges.after(folder.id, keys::end_of(known));
+            let range = ChangeList::Expunges.after(folder.id, keys::end_of(known));
             for key in records::keys(pages, tree, range, MAX_RUNS as usize)? {
                 for (first, last) in records::require::<Runs>(pages, tree, &key)? {
                     uids.insert_range(first..=last);

@@ -11,7 +11,7 @@ use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::job::stop::{increase, reduce};
 use crate::message::flags;
-use crate::schema::keys::{self, History};
+use crate::schema::keys::{self, ChangeList};
 use crate::schema::{Entry, FolderState, Header, records};
 use crate::{Flags, ModSeq, Uid};
 
@@ -148,7 +148,7 @@ impl FolderEdit {
     }
 
     fn index_key(&self, uid: Uid, entry: &Entry) -> Key {
-        History::Changes.key(self.folder.id, entry.modseq, uid)
+        ChangeList::Changes.key(self.folder.id, entry.modseq, uid)
     }
 
     fn remember_keywords(&mut self, pages: &mut dyn WritePages, spare_bytes: u64) -> Result<()> {

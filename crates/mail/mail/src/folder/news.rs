@@ -7,7 +7,7 @@ use crate::folder::marks::Mark;
 use crate::job::Result;
 use crate::job::meter::Meter;
 use crate::schema::FolderState;
-use crate::schema::keys::{self, History};
+use crate::schema::keys::{self, ChangeList};
 use crate::{Changes, ModSeq, PIECE_BYTES, Watch};
 
 /// The news may come on top of a full reply.
@@ -43,10 +43,10 @@ impl Mailbox<'_> {
         changes: &mut Changes,
     ) -> Result<()> {
         let (pages, tree) = (&mut Meter::new(pages), self.tree()?);
-        let after = |known| tree.forward(History::Changes.after(folder.id, known));
+        let after = |known| tree.forward(ChangeList::Changes.after(folder.id, known));
         let (mut known, mut cursor, mut bytes) = (watch.known, after(watch.known), 0);
         while let Some((key, _)) = cursor.next(pages)? {
-            let (modseq, uid) = History::parse(key)?;
+            let (modseq, uid) = ChangeList::parse(key)?;
             if pages.is_spent() || bytes > MAX_KEYWORDS_BYTES {
                 (changes.complete, changes.watch.known) = (false, known);
                 break;

@@ -9,7 +9,7 @@ use super::all_keys;
 use crate::account::mailbox::Mailbox;
 use crate::folder::marks::{self, Mark};
 use crate::job::{Result, Stop};
-use crate::schema::keys::{self, History, NameList};
+use crate::schema::keys::{self, ChangeList, NameList};
 use crate::schema::{Entry, FolderState, Named, Tally, Task, records};
 use crate::{FolderId, INBOX, ModSeq, Uid, UidSet};
 
@@ -172,9 +172,9 @@ fn check_history(
     folder: &FolderState,
     entries: &[(Uid, Entry)],
 ) -> Result<()> {
-    let whole = |list: History| list.after(folder.id, Default::default());
-    let indexed = all_keys(pages, tree, whole(History::Changes))?;
-    let indexed: Result<Vec<_>> = indexed.iter().map(|key| History::parse(key)).collect();
+    let whole = |list: ChangeList| list.after(folder.id, Default::default());
+    let indexed = all_keys(pages, tree, whole(ChangeList::Changes))?;
+    let indexed: Result<Vec<_>> = indexed.iter().map(|key| ChangeList::parse(key)).collect();
     let mut changes = Vec::from_iter(entries.iter().map(|(uid, entry)| (entry.modseq, *uid)));
     changes.sort_unstable();
     ensure!(
@@ -184,8 +184,8 @@ fn check_history(
     );
 
     let (mut runs, mut last) = (0, folder.forgotten_expunge);
-    for key in all_keys(pages, tree, whole(History::Expunges))? {
-        let modseq: ModSeq = History::parse(&key)?.0;
+    for key in all_keys(pages, tree, whole(ChangeList::Expunges))? {
+        let modseq: ModSeq = ChangeList::parse(&key)?.0;
         ensure!(
             modseq > last,
             "a forgotten expunge is not recorded",

@@ -53,7 +53,7 @@ pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
         stored::release(pages, tree, entry.stored)?;
         records::delete_listed(pages, tree, &key)?;
     }
-    let index = keys::History::Changes.after(folder, Default::default());
+    let index = keys::ChangeList::Changes.after(folder, Default::default());
     while tree
         .delete_range(pages, index.clone(), INDEX_KEYS)?
         .progress

@@ -10,7 +10,7 @@ use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop};
 use crate::message::stored;
-use crate::schema::keys::{self, History};
+use crate::schema::keys::{self, ChangeList};
 use crate::schema::{Entry, FolderState, records};
 use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
 
@@ -121,11 +121,11 @@ impl Mailbox<'_> {
         }
         // The index comes first, so that a few changes cost the same in a folder of any size.
         if changed_since > ModSeq(0) && folder.messages > 0 {
-            let range = History::Changes.after(folder.id, keys::end_of(changed_since));
+            let range = ChangeList::Changes.after(folder.id, keys::end_of(changed_since));
             let (mut cursor, mut changed) = (self.tree()?.forward(range), UidSet::new());
             for _ in 0..uids.len().min(MAX_INDEXED_CHANGES) {
                 match cursor.next(pages)? {
-                    Some((key, _)) => changed.insert(History::parse(key)?.1.0),
+                    Some((key, _)) => changed.insert(ChangeList::parse(key)?.1.0),
                     None => return Ok(changed & uids),
                 };
             }

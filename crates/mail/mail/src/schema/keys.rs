@@ -65,7 +65,7 @@ pub(crate) enum NameList {
 
 /// The two lists of a folder that are in the order of its changes.
 #[derive(Clone, Copy)]
-pub(crate) enum History {
+pub(crate) enum ChangeList {
     Expunges = 5,
     Changes = 7,
 }
@@ -141,7 +141,7 @@ pub(crate) fn keywords(folder: FolderId) -> Key {
     of_folder(KEYWORDS, folder, &[])
 }
 
-impl History {
+impl ChangeList {
     pub fn key(self, folder: FolderId, modseq: ModSeq, uid: Uid) -> Key {
         let rest = [&modseq.0.to_be_bytes()[..], &uid.0.to_be_bytes()];
         of_folder(self as u8, folder, &rest)
@@ -160,7 +160,7 @@ impl History {
     }
 }
 
-/// The place in a [`History`] after all that happened at `modseq`. No message has this UID.
+/// The place in a [`ChangeList`] after all that happened at `modseq`. No message has this UID.
 pub(crate) fn end_of(modseq: ModSeq) -> (ModSeq, Uid) {
     (modseq, Uid(u32::MAX))
 }
@@ -175,7 +175,7 @@ pub(crate) fn entries(folder: FolderId) -> KeyRange {
 
 /// All that a folder has, but for its name, its entries and their index.
 pub(crate) fn records_of(folder: FolderId) -> [KeyRange; 4] {
-    [MARKS, KEYWORDS, History::Expunges as u8, FOLDER]
+    [MARKS, KEYWORDS, ChangeList::Expunges as u8, FOLDER]
         .map(|tag| KeyRange::prefix(&of_folder(tag, folder, &[])))
 }
 
@@ -197,12 +197,12 @@ pub(crate) mod every {
 
     /// What belongs to a folder. After its first byte, each key has the folder's id.
     pub fn part_of_a_folder() -> [KeyRange; 5] {
-        use super::{ENTRY, History, KEYWORDS, MARKS};
+        use super::{ChangeList, ENTRY, KEYWORDS, MARKS};
         [
             MARKS,
             KEYWORDS,
-            History::Expunges as u8,
-            History::Changes as u8,
+            ChangeList::Expunges as u8,
+            ChangeList::Changes as u8,
             ENTRY,
         ]
         .map(|tag| KeyRange::prefix(&[tag]))

@@ -16,7 +16,7 @@ use crate::tests::support::address;
 use crate::*;
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
-const PATIENCE: Duration = Duration::from_secs(30);
+const RUN_UNTIL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Trio {
     pub now: Duration,
@@ -312,7 +312,7 @@ impl Trio {
 
     #[track_caller]
     pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let end = self.now + PATIENCE;
+        let end = self.now + RUN_UNTIL_TIMEOUT;
         while !is_done(self) {
             assert!(self.now < end, "it never happened");
             self.tick();

@@ -3,7 +3,7 @@ mod erasing;
 
 use std::time::Duration;
 
-use super::PATIENCE;
+use super::STALLED_CALL_TIMEOUT;
 use super::sizes::{change_bytes, reply_bytes};
 use crate::testing::lone::Lone;
 use crate::testing::trio::Trio;
@@ -17,7 +17,7 @@ fn a_call_that_outlasts_a_freeze_is_sent_back_not_failed() {
     let mut trio = Trio::new();
     let call = trio.new_call("ann@example.test", Operation::Query(Query::Account));
     let try_instead = Some(trio.active_node());
-    let answer = trio.call_and_freeze(call, 2 * PATIENCE);
+    let answer = trio.call_and_freeze(call, 2 * STALLED_CALL_TIMEOUT);
     let has_run = false;
     assert_eq!(
         answer,
@@ -32,7 +32,7 @@ fn a_call_that_outlasts_a_freeze_is_sent_back_not_failed() {
 fn a_change_that_is_sent_back_says_whether_it_has_run() {
     let mut trio = with_two_new_messages();
     let call = trio.new_call(ANN, Operation::Change(append(message(10))));
-    let answer = trio.call_and_freeze(call, 2 * PATIENCE);
+    let answer = trio.call_and_freeze(call, 2 * STALLED_CALL_TIMEOUT);
     assert!(matches!(
         answer,
         Err(Refusal::NotActive { has_run: true, .. })
@@ -79,7 +79,8 @@ fn a_change_is_told_of_once_it_commits_even_if_its_call_was_given_up() {
     trio.change(ANN, create_accounts([ANN])).unwrap();
     trio.changed.clear();
     let call = trio.new_call(ANN, Operation::Change(append(message(10))));
-    trio.call_and_freeze(call, 2 * PATIENCE).unwrap_err();
+    trio.call_and_freeze(call, 2 * STALLED_CALL_TIMEOUT)
+        .unwrap_err();
     assert_eq!(trio.changed, [address(ANN).key()]);
 }
 
@@ -153,7 +154,8 @@ fn a_claim_of_recent_whose_reply_is_never_given_leaves_the_flag() {
         claims_recent: true,
         ..opened.watch
     });
-    trio.call_and_freeze(call, 2 * PATIENCE).unwrap_err();
+    trio.call_and_freeze(call, 2 * STALLED_CALL_TIMEOUT)
+        .unwrap_err();
     trio.run_for(2 * SECOND);
     assert_eq!(recent(&mut trio, |name| Query::Select { name }), 3);
 }

@@ -1,0 +1,382 @@
+//! Takes a job one transaction further. [`Database::run`] lists the steps.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use candor_store::{Interrupt, JobId, Position};
+use candor_tree::Progress;
+
+use super::job::{Job, Share, Stage};
+use super::late_changes::{Turn, is_about_messages};
+use super::shares::cost;
+use super::sizes::reply_bytes;
+use super::{Clock, Database, Output};
+use crate::job::{Result, Stop, Time};
+use crate::quarantine::giving_up::Losses;
+use crate::request;
+use crate::{Change, CommitPoint, Operation, Refusal, Step};
+
+/// What the steps of one run know about it.
+struct Attempt {
+    id: JobId,
+    now: Duration,
+    time: Time,
+    /// Where the log ended before it.
+    start: Position,
+    /// The job has waited for its account's share.
+    has_waited: bool,
+    is_quarantined: bool,
+    /// What it has read or written must be committed before the job goes on.
+    awaits_commit: bool,
+}
+
+/// The job's next stage, or why it has none. `None` if the job now waits in a queue.
+type Outcome = Option<Result<Stage>>;
+
+/// Borrows only the jobs, so that the database's other fields stay free.
+macro_rules! job {
+    ($database:ident, $attempt:ident) => {
+        ($database.jobs.get_mut(&$attempt.id)).expect("no step follows the job's end")
+    };
+}
+
+impl Database {
+    pub(super) fn run(&mut self, id: JobId, now: Clock) {
+        if self.upkeep.has_job(id) {
+            return self.run_upkeep(id, now);
+        }
+        if self.jobs.get(&id).and_then(Job::answer).is_some() {
+            return self.answer(id);
+        }
+        let Some(attempt) = &mut self.admit(id, now) else {
+            return;
+        };
+        let Some(next) = self.work(attempt) else {
+            return;
+        };
+        self.charge(attempt, &next);
+        if self.advance(attempt, next) {
+            self.note_effects(attempt);
+            self.prepare_answer(attempt);
+            self.schedule(attempt);
+        }
+    }
+
+    /// `None` if the job has ended, or must wait for its account's share.
+    fn admit(&mut self, id: JobId, now: Clock) -> Option<Attempt> {
+        let (start, time) = (self.log_end(), self.time(now));
+        let job = self.jobs.get_mut(&id)?;
+        let (account, operation) = (&job.call.request.account, &job.call.request.operation);
+        if job.share == Share::ToAsk
+            && !operation.controls_access()
+            && !(self.shares).admits(id, account.key(), job.claim(), now.monotonic)
+        {
+            return None;
+        }
+        job.awaited_repair = None;
+        // Giving a message up is the way out of quarantine, so it finishes a long change too.
+        let gives_up = matches!(operation, Operation::Change(it) if it.gives_up_message());
+        Some(Attempt {
+            id,
+            now: now.monotonic,
+            time,
+            start,
+            has_waited: std::mem::replace(&mut job.share, Share::ToAsk) == Share::Due,
+            is_quarantined: self.quarantine.holds(account) && !gives_up,
+            awaits_commit: true,
+        })
+    }
+
+    fn work(&mut self, attempt: &mut Attempt) -> Outcome {
+        let job = job!(self, attempt);
+        match (&job.stage, &job.call.request.operation) {
+            (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
+            (Stage::Run, Operation::Query(_)) => self.query(attempt),
+            _ if !self.quarantine.is_loaded() => {
+                self.awaiting_quarantine.insert(attempt.id);
+                None
+            }
+            (Stage::Run, Operation::Change(_)) => self.change(attempt),
+            (Stage::Resume, _) => self.resume(attempt),
+            // Run again afterwards: the receipt gives the answer, and another copy may have won.
+            (Stage::RecordRefusal(refusal), _) => {
+                let recorded = (self.replica).write(attempt.id, |pages| {
+                    request::refuse(pages, &job.call, refusal)
+                });
+                Some(recorded.map(|()| Stage::Run))
+            }
+        }
+    }
+
+    fn query(&mut self, attempt: &mut Attempt) -> Outcome {
+        let request = &job!(self, attempt).call.request;
+        let Operation::Query(query) = &request.operation else {
+            unreachable!("it is a query");
+        };
+        if !self.load.has_room_for_reply(request.account.key()) {
+            self.replica.abandon(attempt.id);
+            (self.awaiting_memory).insert(attempt.id, request.account.key());
+            return None;
+        }
+        attempt.awaits_commit = false;
+        let (timeline, skips) = (attempt.time.timeline, attempt.time.skips);
+        Some(self.replica.read(attempt.id, |pages| {
+            let mut reply = request::query(
+                pages,
+                request,
+                query,
+                timeline,
+                skips,
+                attempt.is_quarantined,
+            )?;
+            (self.claims).discount(pages, &request.account, &mut reply.answer)?;
+            Ok(Stage::Answered(Ok(reply).into()))
+        }))
+    }
+
+    fn change(&mut self, attempt: &mut Attempt) -> Outcome {
+        let (job, is_quarantined) = (job!(self, attempt), attempt.is_quarantined);
+        let call = &job.call;
+        let Operation::Change(change) = &call.request.operation else {
+            unreachable!("it is a change");
+        };
+        let turn = self.late_changes.turn(call, change);
+        let without_source =
+            match change.gives_up_message() || matches!(change, Change::GiveUpAccounts { .. }) {
+                true => self.replica.pages_without_source(),
+                false => BTreeSet::new(),
+            };
+        let mut released = Vec::new();
+        // `None` if it is not the change's turn.
+        let next = self.replica.write(attempt.id, |pages| {
+            // An earlier sending began it.
+            if call.id.is_retry && !job.has_begun && request::has_begun(pages, call)? {
+                return Ok(Some(Stage::Resume));
+            }
+            if turn != Turn::Run
+                && (change.controls_access() || !is_quarantined)
+                && request::would_apply(pages, call)?
+            {
+                return Ok(None);
+            }
+            let is_lost = |page| self.quarantine.lists(page);
+            let losses = Losses::of(pages, call, change, &is_lost, &without_source)?;
+            let reply = request::change(
+                pages,
+                call,
+                change,
+                attempt.time,
+                self.stride,
+                is_quarantined,
+            )?;
+            released = losses.settle(pages)?;
+            Ok(Some(reply.map_or(Stage::Resume, |it| {
+                Stage::Answered(Ok(it).into())
+            })))
+        });
+        match next {
+            Ok(None) if turn == Turn::Wait => {
+                self.replica.abandon(attempt.id);
+                self.late_changes.wait(attempt.id, call);
+                None
+            }
+            Ok(None) => {
+                let hold = self.late_changes.hold_for(call, change);
+                attempt.awaits_commit = !is_about_messages(change);
+                // Its position is filled in when it is given.
+                Some(Err(Refusal::Overtaken(CommitPoint::default(), hold).into()))
+            }
+            Ok(Some(stage)) => {
+                self.quarantine.note_released(released);
+                job.has_begun |= matches!(stage, Stage::Resume);
+                job.has_run = !change.is_about_upload();
+                Some(Ok(stage))
+            }
+            Err(stop) => Some(Err(stop)),
+        }
+    }
+
+    /// One step of the mailbox's long change.
+    fn resume(&mut self, attempt: &Attempt) -> Outcome {
+        let call = &job!(self, attempt).call;
+        let account = &call.request.account;
+        if attempt.is_quarantined {
+            return Some(Err(Refusal::Unavailable.into()));
+        }
+        if self.late_changes.is_held_for_deletion(account.key()) {
+            self.replica.abandon(attempt.id);
+            self.late_changes.wait(attempt.id, call);
+            return None;
+        }
+        let progress = (self.replica).write(attempt.id, |pages| {
+            request::resume(pages, account, self.stride)
+        });
+        Some(progress.map(|progress| match progress {
+            Progress::More => Stage::Resume,
+            Progress::Done => {
+                self.quarantine.search_again(account);
+                Stage::Run
+            }
+        }))
+    }
+
+    /// Takes the work from the account's share.
+    fn charge(&mut self, attempt: &Attempt, next: &Result<Stage>) {
+        let logging = cost::of_log(self.log_end() - attempt.start);
+        let is_step = matches!(next, Ok(Stage::Resume));
+        let reading = match next {
+            Ok(Stage::Answered(result)) => {
+                (**result).as_ref().map_or(Duration::ZERO, cost::of_reply)
+            }
+            Err(Stop::Interrupted(Interrupt::Wait)) if attempt.has_waited => cost::DEPOSIT,
+            _ => cost::of_step(self.stride) * u32::from(is_step),
+        };
+        let job = job!(self, attempt);
+        let account = job.call.request.account.key();
+        if is_step {
+            self.shares.use_up_credit(account, attempt.now);
+        }
+        (self.shares).charge(account, cost::ATTEMPT + logging.max(reading), attempt.now);
+        if matches!(next, Err(Stop::Interrupted(_))) {
+            job.share = Share::Granted;
+        }
+    }
+
+    /// Gives the job its next stage. False if it waits for a page, or has ended.
+    fn advance(&mut self, attempt: &Attempt, next: Result<Stage>) -> bool {
+        let job = job!(self, attempt);
+        let must_record =
+            attempt.awaits_commit && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
+        let stage_or_ending = match next {
+            Ok(stage) => Ok(stage),
+            Err(Stop::Interrupted(Interrupt::Wait)) => return false,
+            Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
+                job.awaited_repair = Some(page);
+                if self.is_lost(page) {
+                    self.turn_away(attempt.id, page);
+                }
+                return false;
+            }
+            Err(Stop::Unfinished) => Ok(Stage::Resume),
+            // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
+            Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => Err(Refusal::Unavailable),
+            // A step is refused, for lack of room, say. Someone will take it later.
+            Err(Stop::Refused(_)) if job.has_begun && job.is_resuming() => Err(Refusal::InDoubt),
+            Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
+                job.call.id.is_retry = false;
+                Ok(Stage::RecordRefusal(refusal))
+            }
+            Err(Stop::Refused(refusal)) => Ok(Stage::Answered(Err(refusal).into())),
+            Err(Stop::Interrupted(Interrupt::Unavailable)) => Err(Refusal::Unavailable),
+            Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
+                let problem = format!("{}: {stop}", job.call.request.account);
+                self.outputs.push_back(Output::Broken(problem));
+                Err(Refusal::Unavailable)
+            }
+        };
+        match stage_or_ending {
+            Ok(stage) => job.stage = stage,
+            Err(refusal) => {
+                self.finish(attempt.id, Err(refusal));
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Tells the database's other parts what the job has done.
+    fn note_effects(&mut self, attempt: &Attempt) {
+        let (end, job) = (self.log_end(), job!(self, attempt));
+        let (account, operation) = (&job.call.request.account, &job.call.request.operation);
+        if extends_lease(operation) {
+            self.upkeep.note_lease(self.served.elapsed());
+        }
+        if end == attempt.start {
+            return;
+        }
+        self.upkeep.wants_tidying = true;
+        self.late_changes.note_record(&job.call, end);
+        match operation {
+            Operation::Change(Change::DeleteAccount) if matches!(job.answer(), Some(Ok(_))) => {
+                self.quarantine.note_deletion(account);
+            }
+            Operation::Change(Change::GiveUpAccounts { .. }) => self.quarantine.load_again(),
+            _ => {}
+        }
+        // Even a query may make news, by taking a long change further.
+        if !extends_lease(operation) {
+            self.changing.push_back((end, account.key()));
+        }
+        // At once, or new mail would grow the file while large bodies wait to be freed.
+        if matches!(operation, Operation::Change(change) if frees_mail(change)) {
+            self.start_tidy(attempt.now);
+        }
+    }
+
+    /// If the job has found its answer.
+    fn prepare_answer(&mut self, attempt: &Attempt) {
+        let (has_written, job) = (self.log_end() > attempt.start, job!(self, attempt));
+        let Stage::Answered(result) = &mut job.stage else {
+            return;
+        };
+        if let Ok(reply) = &mut **result {
+            (self.claims).decide(attempt.id, &job.call.request, reply, attempt.is_quarantined);
+        }
+        job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
+        (self.load).add_reply(job.call.request.account.key(), job.reply_bytes);
+        // A change that wrote nothing has no commit of its own to prove this copy active.
+        // `Overtaken` needs no proof, since no client hears it.
+        let is_overtaken = matches!(**result, Err(Refusal::Overtaken(..)));
+        if !has_written && job.proof.is_none() && !is_overtaken {
+            job.proof = self.replica.request_proof(None);
+        }
+    }
+
+    fn schedule(&mut self, attempt: &Attempt) {
+        let (end, job) = (self.log_end(), job!(self, attempt));
+        let since = std::mem::replace(&mut job.progressed, attempt.now);
+        let uncommitted = end - self.replica.store().applied().position;
+        let goes_on = job.is_resuming()
+            && end > attempt.start
+            && self.leeway.allows_step(since, attempt.now, uncommitted);
+        match attempt.awaits_commit && !goes_on {
+            true => self.awaiting_commit.push_back((end, attempt.id)),
+            false => self.ready.push_back(attempt.id),
+        }
+    }
+
+    fn answer(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(&id) else {
+            return;
+        };
+        if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
+            return self.awaiting_proof.entry(proof).or_default().push(id);
+        }
+        if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
+            self.finish(id, *result);
+        }
+    }
+}
+
+fn frees_mail(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Expunge { .. }
+            | Change::GiveUp { .. }
+            | Change::GiveUpHidden(_)
+            | Change::DeleteFolder { .. }
+            | Change::DeleteAccount
+            | Change::AbandonUpload { .. }
+            | Change::Transfer {
+                step: Step::Delete { .. },
+                ..
+            }
+    )
+}
+
+fn extends_lease(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Change(Change::Upload { .. } | Change::RenewUpload { .. })
+    )
+}
