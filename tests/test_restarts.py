@@ -182,9 +182,10 @@ class Switchover(FaultCase):
             self.run_load(1)
             database = self.cluster.databases()[0]
             self.assertEqual((database["active"], database["epoch"]), (honest.id, epoch + 1))
-            # A restart clears its name.
+            # The operator clears its name.
             self.load.excuse(liar)
             liar.kill()
+            (liar.data / "disk-lies").unlink()
             liar.start()
             self.recover()
         self.check_history()

@@ -43,6 +43,13 @@ class FewLies(ClusterCase):
         self.assertEqual(len(liar.imap(address(0)).bodies()), 3)
         self.assert_copies_identical()
 
+        wait_until(lambda: '"episodes":3' in (liar.data / "disk-lies").read_text(), "it to be saved")
+        liar.kill()
+        liar.start()
+        self.cluster.wait_healthy()
+        self.assertEqual(liar.count("disk_lies"), 1)
+        self.assertIn("KEEPS LYING", self.cluster.command("status").stdout)
+
 
 class RandomLies(LyingCase):
     def lie(self, nodes, rate, seconds=8):

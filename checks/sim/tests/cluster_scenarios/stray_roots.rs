@@ -35,9 +35,7 @@ fn an_empty_copy_with_one_stray_root_is_rebuilt() {
     }
 }
 
-// Known issue, expected to fail: it looks like what is left of another database's copy.
 #[test]
-#[should_panic(expected = "seed 0 failed")]
 fn an_empty_copy_with_two_stray_roots_is_rebuilt() {
     scenario_of(0, |cluster, [_, passive, _]| {
         assert!(opens_with_stray_roots(cluster, passive, &[0, 1]));

@@ -49,7 +49,9 @@ pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, SetAsidePages, TICK};
 pub use message::{Message, Witness};
 pub use placement::{Move, MoveOrder, MoveRefusal, Placement};
-pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
+pub use repair::{
+    Incident, LyingSpell, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure,
+};
 pub use replica::Replica;
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};

@@ -189,6 +189,7 @@ impl Host {
             layout,
         }));
         host.0.pacer.set(settings.repair);
+        crate::incidents::keep_spell(&host, &settings.data_folder);
         for id in host.layout().database_ids() {
             if host.layout().copies(id).contains(&me) {
                 host.attend(id, true);

@@ -45,6 +45,8 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 replica.set_has_set_aside(true);
                 replica.set_restored(host.layout().is_id_bound());
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
+                // So that its very first report says whether the disk keeps lying.
+                replica.handle(host.now().monotonic, Input::Patrol);
                 let database = Database::new(replica).with_shares(host.0.shares.clone());
                 copy.open(&host, database);
                 serve(&host, &copy, &mut saved).await;

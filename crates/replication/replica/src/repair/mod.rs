@@ -6,6 +6,7 @@
 //! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
 //! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
+//! - `lies` says when a disk counts as one that keeps lying.
 //! - `cases` turns what happened to each faulty page into a record.
 //!
 //! Any copy may be a source, trusted or not: the store checks each patch against its own log.
@@ -15,6 +16,7 @@ mod cases;
 mod fetcher;
 mod hedge;
 mod lending;
+mod lies;
 mod log_patrol;
 mod pacer;
 mod pass;
@@ -34,6 +36,7 @@ pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
 use fetcher::Fetcher;
 use hedge::Hedges;
 pub(crate) use lending::Lending;
+pub use lies::LyingSpell;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;

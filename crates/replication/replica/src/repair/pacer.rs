@@ -4,7 +4,7 @@
 //! answers slow down or replication lags, at either end. So a backlog waits here, where a reader can
 //! pass it, and not in a network or disk queue that the log must go through as well.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::hedge::HedgeBudget;
+use super::lies::{Lies, LyingSpell};
 use super::scrub_queue::{ScrubQueue, Turn};
 use crate::{Health, NodeId, SpaceGauge};
 
@@ -36,11 +37,6 @@ const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
 const LOG_SWEEP_BYTES_A_SECOND: u64 = 64 << 20;
 /// Work that was turned away keeps less urgent work out until it has had a tick to come back.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
-
-/// A disk that is caught in this many separate episodes loses its active copies for a while.
-const EPISODES_TOLERATED: usize = 2;
-const EPISODE: Duration = Duration::from_secs(5);
-const GRUDGE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RepairSettings {
@@ -116,7 +112,7 @@ struct State {
     health: Health,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
-    episodes: VecDeque<Duration>,
+    lies: Lies,
 }
 
 #[derive(Default)]
@@ -259,16 +255,8 @@ impl Pacer {
     pub(crate) fn fault_found(&self, now: Duration, is_new_lie: bool) {
         let mut state = self.0.lock();
         state.faults += 1;
-        if is_new_lie
-            && state
-                .episodes
-                .back()
-                .is_none_or(|&last| now >= last + EPISODE)
-        {
-            if state.episodes.len() > EPISODES_TOLERATED {
-                state.episodes.pop_front();
-            }
-            state.episodes.push_back(now);
+        if is_new_lie {
+            state.lies.note_lie(now);
         }
     }
 
@@ -278,8 +266,16 @@ impl Pacer {
     }
 
     pub fn disk_keeps_lying(&self, now: Duration) -> bool {
-        let episodes = &self.0.lock().episodes;
-        episodes.len() > EPISODES_TOLERATED && now < episodes[0] + GRUDGE
+        self.lies(now).is_some_and(LyingSpell::is_held_against_disk)
+    }
+
+    /// For the node to save, so that a restart does not clear the disk's name.
+    pub fn lies(&self, now: Duration) -> Option<LyingSpell> {
+        self.0.lock().lies.spell(now)
+    }
+
+    pub fn recall_lies(&self, spell: LyingSpell, now: Duration) {
+        self.0.lock().lies.recall(spell, now);
     }
 }
 

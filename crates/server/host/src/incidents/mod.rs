@@ -4,6 +4,7 @@
 //! disk holds that thread up, records are counted and dropped: mail matters more than its diary.
 
 mod files;
+mod lies;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use files::{Bounds, RecordFiles};
+pub(crate) use lies::keep_spell;
 use record::Origin;
 pub use record::{IncidentRecord, RefusedSource};
 

@@ -245,10 +245,10 @@ async fn find_root(
     }
 }
 
-/// Tells another's whole copy from a stray root, which a misdirected write has left here, perhaps
-/// out of a message body. Such a copy has nothing of ours, and more than that one root.
+/// Tells another's whole copy from stray roots, which misdirected writes have left here, perhaps
+/// out of a message body. Such a copy has nothing of ours, and more than roots, which hold no mail.
 async fn is_foreign_copy(io: &Io, config: &Config, roots: &[Finding]) -> Result<bool, StoreError> {
-    let mut foreign = (roots.iter().filter(|root| root.damage == Damage::Foreign)).count();
+    let mut is_foreign = false;
     let mut unread = roots.iter().find(|root| root.is_read_error()).cloned();
     let starts = FileKind::ALL.map(|kind| (kind, 0));
     for (kind, offset) in starts
@@ -259,12 +259,12 @@ async fn is_foreign_copy(io: &Io, config: &Config, roots: &[Finding]) -> Result<
             Ok((bytes, _)) if envelope::is_ours(&bytes, config.identity) => return Ok(false),
             Ok((bytes, _)) => {
                 let has_envelope = envelope::peek(&bytes).is_some_and(Envelope::has_known_kind);
-                foreign += usize::from(has_envelope && kind != FileKind::Root);
+                is_foreign |= has_envelope && kind != FileKind::Root;
             }
             Err(finding) => unread = Some(finding),
         }
     }
-    unread.map_or(Ok(foreign > 1), |finding| Err(StoreError::Unread(finding)))
+    unread.map_or(Ok(is_foreign), |finding| Err(StoreError::Unread(finding)))
 }
 
 /// The files of an old format have no tag of ours either. Then the format is the reason to give.
