@@ -31,7 +31,7 @@ class OntoRealHosts(ArchiveCase):
         etcd = Etcd(self.folder)
         self.addCleanup(etcd.kill)
         etcd.start()
-        check(candor("init", *hosts, "--etcd", etcd.url, "--data-dir", out, "--out", out))
+        check(candor("init", "--allow-unconfirmed-reads", *hosts, "--etcd", etcd.url, "--data-dir", out, "--out", out))
         identity = json.loads((new / "identity.json").read_text())
         values = {"id": identity["keys"]["cluster_id"], "storage_secret": identity["keys"]["storage_secret"]}
         values |= {"databases": identity["databases"], "log_mib": identity["log_mib"], "cache_mib": 8}

@@ -263,7 +263,7 @@ class WithCertificates(ClusterCase):
         hosts = [f"127.0.0.1:{port + 5 * index}" for index in range(4)]
         options = ["--etcd", etcd.url, "--data-dir", self.folder / "data", "--databases", 4]
         out, target = ["--out", self.folder], ["--config", self.folder / "node1.toml"]
-        candor("init", *hosts[:3], *options, *out, "--allow-cleartext-passwords")
+        candor("init", "--allow-unconfirmed-reads", *hosts[:3], *options, *out, "--allow-cleartext-passwords")
         for id in (1, 2, 3):
             self.run_node(id)
 

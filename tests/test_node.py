@@ -22,7 +22,7 @@ class Operator(ClusterCase):
         port = claim_ports()
         hosts = [f"127.0.0.1:{port + 5 * index}" for index in range(3)]
         options = ["--etcd", etcd.url, "--data-dir", self.folder / "data", "--out", self.folder]
-        options.append("--allow-cleartext-passwords")
+        options += ["--allow-cleartext-passwords", "--allow-unconfirmed-reads"]
         self.assertEqual(candor("init", *hosts, *options).returncode, 0)
         configs = [self.folder / f"node{id}.toml" for id in (1, 2, 3)]
         secrets = configs[0].read_text()

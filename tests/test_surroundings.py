@@ -54,7 +54,7 @@ class DeadNameServer(ClusterCase):
 
         self.cluster = Cluster(self.folder, users=24)
         result = candor(
-            "init",
+            *("init", "--allow-unconfirmed-reads"),
             *(f"mail{id}.example.test:{11000 + 10 * id}" for id in (1, 2, 3)),
             *("--etcd", self.etcd.url.replace("127.0.0.1", "etcd.example.test")),
             *("--databases", 3, "--data-dir", self.cluster.dir / "data", "--out", self.cluster.dir),

@@ -235,7 +235,7 @@ class Init(TlsCase):
         port = claim_ports()
         hosts = [f"127.0.0.1:{port + 5 * index}" for index in range(3)]
         self.dir = self.folder / "cluster"
-        self.succeed("init", *hosts, "--data-dir", self.dir, "--out", self.dir, *options)
+        self.succeed("init", "--allow-unconfirmed-reads", *hosts, "--data-dir", self.dir, "--out", self.dir, *options)
         self.addCleanup(shutil.rmtree, self.dir, ignore_errors=True)
         self.trust, self.nodes = tls.trusting(self.dir / "ca.pem"), []
         for id in (1, 2, 3):

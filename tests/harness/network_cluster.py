@@ -50,7 +50,7 @@ class NetworkCluster(Cluster):
         self.etcd = self.etcd_members[0]
         urls = ",".join(member.url for member in self.etcd_members)
         result = candor(
-            "init",
+            *("init", "--allow-unconfirmed-reads"),
             *(host.address for host in hosts),
             *("--etcd", urls, "--databases", self.options["databases"], "--out", self.dir),
             # The nodes speak TLS to each other. The tests' own clients do not.

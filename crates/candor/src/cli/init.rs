@@ -53,6 +53,10 @@ pub struct Options {
     /// Node N keeps its mail in this folder's `nodeN`
     #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
     data_dir: PathBuf,
+    /// Let the nodes run on ZFS, NFS, FUSE or tmpfs, where lost writes may be found too late
+    // Sets `Config::allow_unconfirmed_reads`, which says why it is off and when to use it.
+    #[arg(long)]
+    allow_unconfirmed_reads: bool,
     /// Where to write the CA, admin.token, and node1.toml with its folder node1-tls, and so on
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -137,6 +141,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             data_dir: options.data_dir.join(format!("node{node}")),
             cache_mib: DEFAULT_CACHE_MIB,
             faulty_disks: false,
+            allow_unconfirmed_reads: options.allow_unconfirmed_reads,
             listen: Listen {
                 sieve: Some(SocketAddr::new(host.listen.imap.ip(), sieve_port)),
                 ..host.listen

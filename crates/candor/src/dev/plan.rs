@@ -98,6 +98,7 @@ impl Plan {
             data_dir: node_folder(dir, node).join("data"),
             cache_mib: options.cache_mib,
             faulty_disks: options.faulty_disks,
+            allow_unconfirmed_reads: true,
             listen,
             tls: match options.tls {
                 true => certificates::tls_files(&tls_folder(dir, node)),

@@ -55,6 +55,9 @@ pub struct Config {
     // tests and drills alone. Its cost was not measured. What it found is in
     // journal/fault-suite.md.
     pub faulty_disks: bool,
+    // Lets the node run on ZFS, NFS, FUSE or tmpfs. Off, since a cache there can answer the read-back
+    // that lets log go (journal/unconfirmed-reads.md). Turn it on for mail that may be lost.
+    pub allow_unconfirmed_reads: bool,
     pub listen: Listen,
     pub tls: TlsFiles,
     pub security: Security,
@@ -162,6 +165,11 @@ impl Default for Limits {
 }
 
 impl Cluster {
+    /// Only `candor dev` has the built-in coordinator.
+    pub fn is_for_development(&self) -> bool {
+        matches!(self.coordinator, CoordinatorChoice::BuiltIn(_))
+    }
+
     pub fn layout(&self) -> Layout {
         Layout {
             cluster_id: self.keys.cluster_id,

@@ -44,6 +44,7 @@ struct Document {
     cache_mib: Option<Spanned<u64>>,
     #[serde(default)]
     faulty_disks: bool,
+    allow_unconfirmed_reads: Option<bool>,
     listen: ListenTable,
     tls: Option<Spanned<TlsTable>>,
     security: Option<Spanned<Security>>,
@@ -196,6 +197,8 @@ impl Document {
             data_dir: folder.join(self.data_dir.get_ref()),
             cache_mib: optional(&self.cache_mib, 1..=MAX_CACHE_MIB)?.unwrap_or(DEFAULT_CACHE_MIB),
             faulty_disks: self.faulty_disks,
+            allow_unconfirmed_reads: (self.allow_unconfirmed_reads)
+                .unwrap_or(cluster.is_for_development()),
             listen: self.listen.check()?,
             tls,
             security,

@@ -21,6 +21,7 @@ fn example() -> Config {
         data_dir: "/mail/it's \"odd\"".into(),
         cache_mib: 4,
         faulty_disks: true,
+        allow_unconfirmed_reads: true,
         listen: Listen {
             imaps: Some(([127, 0, 0, 1], 5).into()),
             sieve: Some(([127, 0, 0, 1], 4190).into()),

@@ -11,6 +11,7 @@ mod memory;
 mod mounts;
 mod parting;
 mod proxy;
+mod read_path;
 mod seldom;
 mod shutdown;
 mod sieve;
@@ -196,6 +197,9 @@ fn open_disk(config: &Config) -> anyhow::Result<Arc<FileDisk>> {
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
     let layout = config.cluster.layout();
+    if !config.allow_unconfirmed_reads {
+        read_path::require_confirmed(folder, layout.database_ids())?;
+    }
     disk.wait_for_earlier_writes(layout.database_ids(), EARLIER_WRITES_PATIENCE)?;
     Ok(Arc::new(disk))
 }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use rustix::fs::{AtFlags, FallocateFlags, FlockOperation, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, FallocateFlags, FlockOperation, OFlags, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
 
 use crate::page_cache::{self, EXT4, Evictor, ReadPath, XFS};
@@ -47,12 +47,7 @@ impl Handle {
     pub fn open(path: &Path, create: bool) -> io::Result<Self> {
         let mut flags = OFlags::RDWR | OFlags::CLOEXEC;
         flags.set(OFlags::CREATE, create);
-        let open = |flags| retry_on_intr(|| rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR));
-        let (descriptor, has_o_direct) = match open(flags | OFlags::DIRECT) {
-            Err(Errno::INVAL) => (open(flags)?, false),
-            opened => (opened?, true),
-        };
-        let file = File::from(descriptor);
+        let (file, has_o_direct) = page_cache::open_direct(path, flags)?;
         let (read_path, evicts) = page_cache::assess(&file, has_o_direct);
         let evictor = evicts.then(|| Evictor::new(&file, read_path));
         Ok(Self {

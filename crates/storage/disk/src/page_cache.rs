@@ -4,12 +4,14 @@
 //! file systems refuse `O_DIRECT`, and some accept it and cache all the same.
 
 use std::fs::File;
+use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::path::Path;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Advice, AtFlags, StatxFlags};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,12 @@ pub enum ReadPath {
 }
 
 impl ReadPath {
+    /// How reads of an existing file would reach the device.
+    pub fn of(file: &Path) -> io::Result<Self> {
+        let (file, has_o_direct) = open_direct(file, OFlags::RDONLY | OFlags::CLOEXEC)?;
+        Ok(assess(&file, has_o_direct).0)
+    }
+
     /// What the operator should know.
     pub fn warning(self) -> Option<&'static str> {
         match self {
@@ -49,11 +57,20 @@ impl ReadPath {
             ),
             Self::Unconfirmed => Some(
                 "the file system may answer direct I/O from a cache of its own. No damaged page is \
-                 served, but verify and the scrubber may miss damage on the disk, and so repair \
-                 it late. Use XFS or ext4",
+                 served, but verify and the scrubber may miss damage on the disk, and the log that \
+                 could repair it may be gone by then. Use XFS or ext4",
             ),
         }
     }
+}
+
+/// Returns whether the file system took `O_DIRECT`. The file is opened either way.
+pub(crate) fn open_direct(path: &Path, flags: OFlags) -> io::Result<(File, bool)> {
+    let open = |flags| retry_on_intr(|| rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR));
+    Ok(match open(flags | OFlags::DIRECT) {
+        Err(Errno::INVAL) => (open(flags)?.into(), false),
+        opened => (opened?.into(), true),
+    })
 }
 
 pub(crate) fn file_system(file: &File) -> Option<u32> {
