@@ -7,6 +7,7 @@
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
+pub mod confirmations;
 mod coordinator;
 mod copy;
 mod disk;

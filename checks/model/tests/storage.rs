@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
+use candor_model::confirmations::{self, Confirmations, NO_NEEDLESS_WAIT, NO_SILENT_LOSS};
 use candor_model::forked_pages::{self, ForkedPages, NO_MISSED_PAGE, NO_WRONG_PAGE};
 use candor_model::hostile_bodies::{self, HostileBodies, NO_BODY_IS_A_RECORD};
 use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
@@ -159,5 +160,23 @@ fn each_rule_for_the_pages_of_a_fork_is_needed() {
     ] {
         let mutation = Some(mutation);
         assert_breaks(promise, ForkedPages { mutation });
+    }
+}
+
+#[test]
+fn a_forgotten_commit_that_a_node_has_confirmed_makes_the_database_wait() {
+    assert_holds(Confirmations { mutation: None });
+}
+
+#[test]
+fn each_rule_for_confirmations_is_needed() {
+    use confirmations::Mutation::{IgnoreTimeline, KeepLastReply, NeverAsk};
+    for (promise, mutation) in [
+        (NO_SILENT_LOSS, NeverAsk),
+        (NO_SILENT_LOSS, KeepLastReply),
+        (NO_NEEDLESS_WAIT, IgnoreTimeline),
+    ] {
+        let mutation = Some(mutation);
+        assert_breaks(promise, Confirmations { mutation });
     }
 }

@@ -272,6 +272,9 @@ impl Trio {
                 Output::Action(Action::Coordinator(request)) => {
                     copy.handle(clock, Input::Coordinator(Some(self.coordinate(request))));
                 }
+                Output::Action(Action::AskForConfirmed(epoch)) => {
+                    copy.handle(clock, Input::Confirmed(epoch, Default::default()))
+                }
                 Output::Action(_) | Output::Changed(_) | Output::Renewed(..) => {}
             }
         }

@@ -374,6 +374,7 @@ impl Cluster {
             Action::SampleSpace => process.pacer.space().sample(self.disk(node)),
             Action::FetchArchived(id, wanted) => self.fetch_archived(node, id, wanted),
             Action::FetchSetAside(id, wanted) => self.fetch_set_aside(node, id, &wanted),
+            Action::AskForConfirmed(epoch) => self.gather_confirmed(node, epoch),
             Action::Incident(incident) => self.incident(node, *incident),
             Action::Io(id, request) => {
                 process.io_in_flight += 1;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
-use candor_replica::{Assignment, NodeId};
+use candor_replica::{Assignment, Input, NodeId};
 use candor_router::{Event as CallEvent, Links, PendingCall, Route, Step, Way};
 use candor_store::Epoch;
 
@@ -89,6 +89,16 @@ impl Router {
 }
 
 impl Cluster {
+    /// Each node that runs and is linked answers at once.
+    pub(super) fn gather_confirmed(&mut self, asker: NodeId, claimed: Epoch) {
+        let nodes = self.machines().iter().copied();
+        let linked = nodes.filter(|&node| node == asker || self.network.is_up(asker, node));
+        let processes = linked.filter_map(|node| self.nodes[node].process.as_ref());
+        let highest = processes.map(|it| it.router.route.confirmed()).max();
+        let answer = Input::Confirmed(claimed, highest.unwrap_or_default());
+        self.tell(asker, std::time::Duration::ZERO, Local::Input(answer));
+    }
+
     pub(super) fn call(&mut self, errand: Errand, request: Request) {
         let (node, client, number) = (errand.node, errand.client, errand.number);
         let (now, first_epoch) = (self.monotonic(node), self.assignment().epoch);

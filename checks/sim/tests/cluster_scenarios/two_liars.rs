@@ -181,3 +181,26 @@ fn restarts_of_one_node_at_a_time_skip_no_uids() {
         assert_eq!(cluster.assignment().skips, 0);
     });
 }
+
+#[test]
+fn the_node_that_passed_a_confirmation_on_makes_the_database_wait() {
+    needs(
+        Sabotage::IgnoreConfirmations,
+        |cluster, [active, acker, front]| {
+            stop_clients(cluster);
+            cluster.stop_noting_commits();
+            // Its copy never opens, so only its router knows of the mail.
+            cluster.kill(front);
+            cluster.hang_disk(front);
+            await_acker(cluster, acker);
+            cluster.start(front);
+            cluster.back_up_disk(active);
+            cluster.back_up_disk(acker);
+            cluster.deliver(front).unwrap();
+            assert!(cluster.status(front).is_none());
+            assert_waits_for_lost_log(cluster, [active, acker]);
+            cluster.free_disk(front);
+            bring_back(cluster, [active, acker]);
+        },
+    );
+}

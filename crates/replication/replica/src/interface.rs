@@ -68,6 +68,8 @@ pub enum Input {
     /// Then the pages that it was searched for, unless the search has failed or not ended.
     Archived(ReadId, Vec<(PageId, Bytes)>, Vec<PageId>),
     SetAside(ReadId, SetAsidePages),
+    /// The highest commit position that a reply has named to any node that is up.
+    Confirmed(Epoch, Lsn),
 }
 
 /// What [`candor_store::SetAsideCopy::find`] gave, for each copy of the database that the node has set aside.
@@ -87,6 +89,8 @@ pub enum Action {
     FetchArchived(ReadId, Vec<(PageId, Lsn)>),
     /// It must get an `Input::SetAside`.
     FetchSetAside(ReadId, Box<WantedPages>),
+    /// It must get an `Input::Confirmed` with that epoch within a few seconds.
+    AskForConfirmed(Epoch),
     /// An interrupted job is worth running again.
     Ready(JobId),
     /// `None` if the copy could not do it.

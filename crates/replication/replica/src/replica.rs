@@ -125,6 +125,11 @@ impl Replica {
                 (self.repair.fetcher).archive_answered(cx, id, images, searched)
             }
             Input::SetAside(id, found) => self.repair.fetcher.take_set_aside(cx, id, found),
+            Input::Confirmed(claimed, highest) => {
+                if let Role::Candidate(candidate) = &mut self.role {
+                    candidate.confirmed(claimed, highest);
+                }
+            }
             Input::Force(order) => self.role.force(cx, order),
             Input::Move(order) => {
                 if let Role::Active(active) = &mut self.role {

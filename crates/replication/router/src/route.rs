@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use candor_mail::{CommitPoint, Era};
 use candor_replica::{Assignment, NodeId};
-use candor_store::Epoch;
+use candor_store::{Epoch, Lsn};
 
 /// Those of the record, and as many again that it may lack.
 const MAX_COPIES_KNOWN: usize = 6;
@@ -24,6 +24,7 @@ pub struct Route {
     pub(crate) unsettled: BTreeSet<u64>,
     pub(crate) era: Era,
     pub(crate) seen: CommitPoint,
+    confirmed: Lsn,
 }
 
 impl Route {
@@ -41,6 +42,7 @@ impl Route {
             unsettled: BTreeSet::new(),
             era: Era::default(),
             seen: CommitPoint::default(),
+            confirmed: Lsn::NEVER,
         }
     }
 
@@ -98,8 +100,15 @@ impl Route {
         self.assignment.as_ref()?.serving()
     }
 
+    /// The highest commit position that any reply has named, with the epoch that gave it.
+    pub fn confirmed(&self) -> Lsn {
+        self.confirmed
+    }
+
     /// Whichever epoch answered last counts. If that was an old one, it costs a round trip.
     pub(crate) fn note_commit(&mut self, point: CommitPoint) {
+        let CommitPoint { epoch, position } = point;
+        self.confirmed = self.confirmed.max(Lsn { epoch, position });
         if point.epoch != self.seen.epoch || point.position > self.seen.position {
             self.seen = point;
         }

@@ -360,6 +360,9 @@ impl HostedCopy {
             }
             Action::FetchArchived(id, it) => host.fetch_archived(self.clone(), generation, id, it),
             Action::FetchSetAside(id, it) => host.fetch_set_aside(self.clone(), generation, id, it),
+            Action::AskForConfirmed(epoch) => {
+                host.gather_confirmed(self.clone(), generation, epoch)
+            }
             Action::SampleSpace => host.0.space_is_due.notify_one(),
             Action::Incident(incident) => host.0.recorder.incident(incident),
             Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}

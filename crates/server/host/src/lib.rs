@@ -5,6 +5,7 @@ mod admission;
 mod archive;
 mod background;
 mod clock;
+mod confirmed;
 mod copies;
 mod copy;
 mod disk;

@@ -58,6 +58,7 @@ pub(crate) enum Question {
     Force(DatabaseId, Box<Loss>, Epoch),
     /// Only a copy that serves answers it.
     History(DatabaseId),
+    Confirmed(DatabaseId),
     Archive(archive::Ask),
     Keeper(Vec<u8>),
     /// With the nodes to try.
@@ -77,6 +78,7 @@ pub(crate) enum Response {
     /// Where it is kept, or why it could not be.
     Evidence(Result<Option<String>, String>),
     History(History),
+    Confirmed(Lsn),
     Archive(archive::Told),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,

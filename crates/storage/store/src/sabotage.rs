@@ -61,6 +61,8 @@ pub enum Sabotage {
     OnlyActiveNotes,
     /// A failover takes no heed of the commit positions that lagging copies were told.
     ForgetToldCommit,
+    /// An activation does not ask the nodes what they have confirmed to clients.
+    IgnoreConfirmations,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.

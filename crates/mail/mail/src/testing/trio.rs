@@ -394,6 +394,9 @@ impl Trio {
                 };
                 (node, Input::Coordinator(Some(reply)))
             }
+            Output::Action(Action::AskForConfirmed(epoch)) => {
+                (node, Input::Confirmed(epoch, Default::default()))
+            }
             Output::Action(_) | Output::Renewed(..) => return,
         };
         self.inputs.push_back(input);

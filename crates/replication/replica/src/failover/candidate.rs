@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use candor_store::{Epoch, LogError, Position, Record, Run};
+use candor_store::{Epoch, LogError, Lsn, Position, Record, Run};
 
+use super::confirmations::Confirmations;
 use super::{Heard, Permit, WaitReason, Waiting, rule};
 use crate::context::{Context, Reader};
 use crate::invariant::invariant;
@@ -29,6 +30,7 @@ pub(crate) struct Candidate {
     lacking: BTreeSet<(NodeId, Position)>,
     /// Records that no copy could produce. Islands end there, whatever they claim.
     dead_ends: Vec<(Epoch, Position)>,
+    confirmations: Confirmations,
     pub waiting: Option<Waiting>,
 }
 
@@ -61,6 +63,7 @@ impl Candidate {
             fetched: VecDeque::new(),
             lacking: BTreeSet::new(),
             dead_ends: Vec::new(),
+            confirmations: Confirmations::default(),
             waiting: None,
         }
     }
@@ -85,6 +88,12 @@ impl Candidate {
 
     pub fn fenced(&mut self, node: NodeId, standing: Standing) {
         self.heard.entry(node).or_insert(standing);
+    }
+
+    pub fn confirmed(&mut self, claimed: Epoch, highest: Lsn) {
+        if claimed == self.claim.epoch {
+            self.confirmations = Confirmations::Known(highest);
+        }
     }
 
     pub fn fetched(&mut self, source: NodeId, from: Position, records: Vec<Record>) {
@@ -215,6 +224,15 @@ impl Candidate {
         let Some(epoch) = epoch_at(&chain, next) else {
             if cx.store.end().position != end_of(&chain).1 {
                 return Outcome::GaveUp("the copies' logs contradict each other");
+            }
+            let is_forced = cx.force_behind(&self.claim).is_some();
+            if !(is_vouched_for || is_forced || self.confirmations.are_in_log(cx, self.claim.epoch))
+            {
+                // The node bounds that wait.
+                if matches!(self.confirmations, Confirmations::Awaited) {
+                    self.progressed = cx.now;
+                }
+                return Outcome::Working;
             }
             return match cx.store.lead(self.claim.epoch) {
                 Ok(()) => Outcome::Opened { is_vouched_for },

@@ -12,6 +12,7 @@
 mod candidate;
 mod canvass;
 mod chain;
+mod confirmations;
 mod folders;
 mod force;
 mod rule;
