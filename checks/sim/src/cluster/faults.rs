@@ -139,6 +139,11 @@ pub(super) enum Relief {
 }
 
 impl Cluster {
+    /// As its node does before it stops.
+    pub fn step_down(&mut self, node: NodeId) {
+        self.input(node, Input::StepDown);
+    }
+
     /// Asks the active to hand the database over.
     pub fn switch_over(&mut self, to: NodeId) {
         if let Some(active) = self.active().filter(|&active| active != to) {

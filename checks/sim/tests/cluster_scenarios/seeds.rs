@@ -133,3 +133,28 @@ fn a_record_that_a_seed_left_in_the_ring_rebuilds_a_page_that_rots_everywhere() 
         assert!(cluster.read_inbox(seeded, COLD).is_some());
     });
 }
+
+#[test]
+fn a_stopping_active_passes_over_a_copy_that_has_its_seed_and_no_pages_yet() {
+    scenario(|cluster, [active, emptied, whole]| {
+        stop_clients(cluster);
+        lap_the_ring(cluster);
+        stop_clients(cluster);
+        cluster.set_repair(RepairSettings {
+            exact_patches: false,
+            newer_patches: false,
+            log_rebuilds: false,
+            ..unscrubbed()
+        });
+        cluster.wipe_disk(emptied);
+        cluster.start(emptied);
+        cluster.run_for(SECOND);
+        assert!(cluster.run_until(20 * SECOND, Cluster::is_healthy));
+        assert!(cluster.status(emptied).unwrap().seeding);
+
+        cluster.step_down(active);
+        assert!(cluster.run_until(SECOND, |it| it.active().is_some_and(|it| it != active)));
+        assert_eq!(cluster.active(), Some(whole));
+        cluster.set_repair(RepairSettings::default());
+    });
+}

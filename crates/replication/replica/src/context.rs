@@ -274,6 +274,11 @@ impl Context {
         self.store.pending().len() > self.cases.len() as u64
     }
 
+    /// As the active it would have to fetch most of what is read.
+    pub fn is_filling(&self) -> bool {
+        self.store.is_seeding() || self.lacks_seeded_pages()
+    }
+
     /// Whether the other copies may count on this one for every page, if it is caught up (I9).
     pub fn is_sound(&self) -> bool {
         self.store.is_complete() && self.disk_works()
@@ -336,6 +341,7 @@ impl Context {
             disk_lies: self.disk_lies,
             has_unread: store.unread().is_some(),
             willing: self.now >= self.unwilling_until && !store.is_seeding(),
+            is_filling: self.is_filling(),
             has_pending_pages: !store.pending().is_empty(),
             runs,
             islands: store.islands().to_vec(),

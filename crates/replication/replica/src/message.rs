@@ -205,6 +205,8 @@ pub struct Ack {
     pub(crate) disk_lies: bool,
     pub(crate) room: crate::Room,
     pub(crate) is_sound: bool,
+    /// It was seeded, and has yet to get its pages.
+    pub(crate) is_filling: bool,
     /// It is joining, and has read every page back during the move with this `move_begun_in`.
     pub(crate) verified_for: Option<u64>,
     /// It did so before it knew that the log which it had caught up with was committed.

@@ -191,6 +191,7 @@ impl Passive {
                 disk_lies: false,
                 room: cx.room(),
                 is_sound: false,
+                is_filling: false,
                 verified_for: None,
                 is_verified_short: false,
                 placement: 0,
@@ -423,6 +424,7 @@ impl Stream {
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();
+        self.ack.is_filling = cx.is_filling();
         self.ack.verified_for = cx.is_verified().then_some(cx.verified_move);
         self.ack.is_verified_short = cx.verified_short_of.is_some();
         self.ack.placement = cx.saved_placement;

@@ -409,7 +409,7 @@ impl Replica {
             role: RoleName::Activating,
             epoch: cx.promised(),
             caught_up: false,
-            seeding: store.is_seeding() || cx.lacks_seeded_pages(),
+            seeding: cx.is_filling(),
             log_end: store.end().position,
             applied: store.applied().position,
             counts: cx.cases.counts,

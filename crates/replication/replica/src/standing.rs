@@ -22,6 +22,7 @@ pub struct Standing {
     pub has_unread: bool,
     /// False for a while after it has failed to activate, so that another copy tries.
     pub willing: bool,
+    pub is_filling: bool,
     pub has_pending_pages: bool,
     /// Its unbroken log: every uncommitted epoch, and a good many before.
     pub runs: Vec<Run>,

@@ -338,6 +338,7 @@ mod tests {
             disk_lies: false,
             room: Ok(0),
             is_sound: true,
+            is_filling: false,
             verified_for: None,
             is_verified_short: false,
             placement: 0,

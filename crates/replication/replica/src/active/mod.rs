@@ -258,7 +258,7 @@ impl Active {
             // A successor that is short of room would hand the database back.
             let needs_room = is_ample(cx.room());
             self.seek_successor(cx, |ack| {
-                ack.disk_works && !ack.disk_lies && (is_ample(ack.room) || !needs_room)
+                ack.is_worth_a_move() && !ack.disk_lies && (is_ample(ack.room) || !needs_room)
             });
         }
         if cx.disk_lags() {

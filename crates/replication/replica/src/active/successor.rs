@@ -5,6 +5,13 @@ use crate::context::Context;
 use crate::message::Ack;
 use crate::{NodeId, Notice};
 
+impl Ack {
+    /// For an active that could go on. Only one that cannot hands over to a copy without its pages.
+    pub(super) fn is_worth_a_move(self) -> bool {
+        self.disk_works && !self.is_filling
+    }
+}
+
 impl Active {
     pub(super) fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
         if let Some(node) = self.next_successor(cx, will_do) {
@@ -34,6 +41,7 @@ impl Active {
             let is_slow = feed.ack.is_some_and(|ack| ack.disk_wait.is_long());
             (
                 Some(node) == last,
+                feed.ack.is_some_and(|ack| ack.is_filling),
                 is_slow,
                 cx.suspects(node),
                 Some(node) < last,
@@ -44,7 +52,7 @@ impl Active {
 
     /// Among equally slow disks, a move only adds to their queues.
     pub(super) fn seek_quicker_disk(&mut self, cx: &mut Context) {
-        let will_do = |ack: Ack| ack.disk_works && cx.disk_is_far_slower_than(ack.disk_wait);
+        let will_do = |ack: Ack| ack.is_worth_a_move() && cx.disk_is_far_slower_than(ack.disk_wait);
         if let Some(node) = self.next_successor(cx, will_do) {
             cx.notice(Notice::HandingOver(node));
             self.hand_over(cx, node, false);

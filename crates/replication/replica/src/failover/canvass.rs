@@ -236,6 +236,7 @@ fn rank(cx: &Context, known: &Assignment, heard: &Heard, chain: &[Run]) -> Optio
             is_near,
             // It may be the bare mount point of a disk that is about to come back.
             (known.members.get(&node)).is_none_or(|member| member.folder == standing.folder),
+            !standing.is_filling,
             !standing.disk_lies,
             !cx.suspects(node),
             !standing.has_pending_pages,
