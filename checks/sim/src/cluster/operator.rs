@@ -98,7 +98,7 @@ impl Cluster {
     pub(super) fn fetch_set_aside(&mut self, node: NodeId, id: ReadId, wanted: &WantedPages) {
         let mut found = SetAsidePages::default();
         for disk in self.readable_set_aside(node) {
-            let copy = SetAsideCopy::open(wanted).finish(disk);
+            let copy = SetAsideCopy::open(self.swarm.config).finish(disk);
             found.images.extend(copy.find(wanted).finish(disk));
         }
         let answer = Local::Input(Input::SetAside(id, found));

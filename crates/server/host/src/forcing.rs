@@ -1,12 +1,11 @@
 //! A node's part in a forced activation, and in setting a diverged copy aside.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
 use candor_replica::{Input, Loss, NodeId};
-use candor_store::{Epoch, Lsn, ReadId, StoreError, WantedPages};
+use candor_store::{Epoch, Lsn, StoreError};
 
 use crate::Host;
 use crate::copy::{HostedCopy, Work};
@@ -99,20 +98,6 @@ impl Host {
             }
             tokio::time::sleep(RETRY_SETTING_ASIDE_AFTER).await;
         }
-    }
-
-    pub(crate) fn fetch_set_aside(
-        &self,
-        copy: Arc<HostedCopy>,
-        generation: u64,
-        id: ReadId,
-        wanted: Box<WantedPages>,
-    ) {
-        let host = self.clone();
-        self.0.runtime.spawn_blocking(move || {
-            let found = host.0.set_aside.find_pages(copy.id, &wanted);
-            copy.post(host, Work::Result(generation, Input::SetAside(id, found)));
-        });
     }
 
     async fn on_disk<T: Send + 'static>(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use candor_disk::DatabaseId;
 use candor_mail::Database;
 use candor_replica::{FolderId, History, Input, Placement, Replica, TICK};
 use candor_store::sabotage::Sabotage;
@@ -108,20 +109,24 @@ async fn identify_folder(host: &Host, copy: &HostedCopy) -> FolderId {
     }
 }
 
+pub(crate) fn store_config(host: &Host, database: DatabaseId) -> Config {
+    Config {
+        log_bytes: host.layout().log_bytes,
+        next_free_pages: Some(candor_mail::next_free_pages),
+        reads_back: !Sabotage::NoReadBack.is_on(),
+        ..Config::new(
+            database,
+            host.0.storage_secret.identity(host.layout(), database),
+        )
+    }
+}
+
 async fn open(
     host: &Host,
     copy: &HostedCopy,
     openings: &mut OpeningRetries,
 ) -> Result<Store, StoreError> {
-    let config = Config {
-        log_bytes: host.layout().log_bytes,
-        next_free_pages: Some(candor_mail::next_free_pages),
-        reads_back: !Sabotage::NoReadBack.is_on(),
-        ..Config::new(
-            copy.id,
-            host.0.storage_secret.identity(host.layout(), copy.id),
-        )
-    };
+    let config = store_config(host, copy.id);
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {

@@ -173,6 +173,7 @@ impl Host {
             }
             Question::History(database) => self.respond(asker, self.tell_history(database)),
             Question::Confirmed(database) => self.respond(asker, self.tell_confirmed(database)),
+            Question::SetAside(database, it) => self.answer_from_set_aside(database, it, asker),
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),

@@ -8,6 +8,7 @@
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
 //! one. Every call here blocks.
 
+mod asking;
 mod reading;
 
 use std::fs::{self, File, Permissions};
@@ -19,6 +20,8 @@ use candor_disk::{DatabaseId, Disk, FileId, FileKind};
 use candor_store::{Lsn, PAGE_BYTES, claimed_version};
 use jiff::Timestamp;
 use parking_lot::Mutex;
+
+pub(crate) use asking::{SetAsideAnswer, SetAsideQuestion};
 
 const FOLDER: &str = "set-aside";
 const DIVERGED: &str = "diverged";
@@ -32,6 +35,7 @@ pub(crate) struct SetAside {
     /// Held while an entry is made.
     adding: Mutex<()>,
     opened: Mutex<reading::Opened>,
+    snapshot: Mutex<reading::LastSnapshot>,
 }
 
 impl SetAside {
@@ -41,6 +45,7 @@ impl SetAside {
             entries: Mutex::default(),
             adding: Mutex::default(),
             opened: Mutex::default(),
+            snapshot: Mutex::default(),
         }
     }
 

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive;
 use crate::members::KnownNodes;
 use crate::push::{Interest, Word};
+use crate::set_aside::{SetAsideAnswer, SetAsideQuestion};
 use crate::{IncidentExtract, NodeReport, Reach};
 
 /// Copying less than this is cheaper than keeping it apart.
@@ -59,6 +60,7 @@ pub(crate) enum Question {
     /// Only a copy that serves answers it.
     History(DatabaseId),
     Confirmed(DatabaseId),
+    SetAside(DatabaseId, SetAsideQuestion),
     Archive(archive::Ask),
     Keeper(Vec<u8>),
     /// With the nodes to try.
@@ -79,6 +81,7 @@ pub(crate) enum Response {
     Evidence(Result<Option<String>, String>),
     History(History),
     Confirmed(Lsn),
+    SetAside(SetAsideAnswer),
     Archive(archive::Told),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
@@ -95,6 +98,7 @@ impl Frame {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
             Self::Replica(..) | Self::Health(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
+            Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
             _ => Lane::Calls,
         }
     }

@@ -41,7 +41,7 @@ pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version
 pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};
-pub use set_aside::{SetAsideCopy, WantedPages};
+pub use set_aside::{SetAsideCopy, SetAsideSnapshot, WantedPages};
 pub use store::{
     CheckReport, Deleting, OpeningRetries, ReadErrorTimer, SegmentBytes, SegmentOutcome, Store,
 };

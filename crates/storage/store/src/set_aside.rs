@@ -13,22 +13,23 @@
 use std::sync::Arc;
 
 use candor_disk::{Buffer, FileKind};
+use serde::{Deserialize, Serialize};
 
 use crate::log::{Epochs, History, Segment};
-use crate::page::{self, Stamp};
+use crate::map::FlushMap;
+use crate::page::{self, Fingerprint, Stamp};
 use crate::rebuild::{self, Patchwork};
-use crate::recovery::recover;
+use crate::recovery::{Recovered, recover};
 use crate::routine::{Io, Routine, Step};
 use crate::store::Segments;
-use crate::{Config, Lsn, OpenMode, PAGE_BYTES, PageId, Position, VerifiedPage};
+use crate::{Config, Epoch, Lsn, OpenMode, PAGE_BYTES, PageId, Position, StoreError, VerifiedPage};
 
 /// Versions of pages, with the history that gives them their meaning.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WantedPages {
-    pub(crate) config: Config,
     pub(crate) epochs: Epochs,
     pub(crate) end: Position,
-    pub(crate) pages: Vec<Stamp>,
+    pub(crate) pages: Vec<(PageId, Lsn, Fingerprint)>,
 }
 
 #[derive(Clone)]
@@ -44,8 +45,7 @@ pub struct SetAsideCopy {
 
 impl SetAsideCopy {
     /// It reads the whole map, and the log since.
-    pub fn open(wanted: &WantedPages) -> Step<Self> {
-        let mut config = wanted.config;
+    pub fn open(mut config: Config) -> Step<Self> {
         Routine::start(move |io| async move {
             let Ok(found) = recover(&io, &mut config, OpenMode::Existing).await else {
                 let segments = Segments::load(&io, &config).await.unwrap_or_default();
@@ -57,20 +57,33 @@ impl SetAsideCopy {
                     tail: Arc::default(),
                 };
             };
-            let (mut epochs, mut tail) = (found.image.map.epochs, Vec::new());
-            for record in &found.scan.records {
-                epochs.observe(record);
-                tail.extend(record.changes().map(|it| (it.page, record.position())));
-            }
-            tail.sort_unstable();
-            Self {
-                config,
-                segments: found.segments.into(),
-                epochs,
-                end: found.scan.end.position,
-                tail: tail.into(),
-            }
+            Self::with_map(config, found).0
         })
+    }
+
+    /// The map is as at the end of the log, whether or not all of that was committed.
+    fn with_map(config: Config, found: Recovered) -> (Self, FlushMap) {
+        let (mut map, mut tail) = (found.image.map, Vec::new());
+        for record in &found.scan.records {
+            map.epochs.observe(record);
+            for change in record.changes() {
+                map.set(
+                    change.page,
+                    record.position(),
+                    Fingerprint::of(change.checksum),
+                );
+                tail.push((change.page, record.position()));
+            }
+        }
+        tail.sort_unstable();
+        let copy = Self {
+            config,
+            segments: found.segments.into(),
+            epochs: map.epochs.clone(),
+            end: found.scan.end.position,
+            tail: tail.into(),
+        };
+        (copy, map)
     }
 
     /// For each page the wanted version, or else older ones, oldest first, for the log to roll forward.
@@ -78,7 +91,11 @@ impl SetAsideCopy {
         let (copy, wanted) = (self.clone(), wanted.clone());
         Routine::start(move |io| async move {
             let mut found = Vec::new();
-            for &stamp in &wanted.pages {
+            for &(page, version, fingerprint) in &wanted.pages {
+                let stamp = Stamp {
+                    fingerprint,
+                    ..Stamp::new(copy.config.identity, page, version)
+                };
                 let images = copy.images(&io, &wanted, stamp).await;
                 found.extend(images.iter().map(|it| (stamp.page, it.to_buffer())));
             }
@@ -88,16 +105,11 @@ impl SetAsideCopy {
 
     async fn images(&self, io: &Io, wanted: &WantedPages, stamp: Stamp) -> Vec<VerifiedPage> {
         let (page, position) = (stamp.page, stamp.version.position);
-        let mut images = Vec::from_iter(self.read(io, page).await);
-        images.extend(self.segments.image(page).cloned());
-        if stamp.fingerprint.is_known() || position < wanted.epochs.proven_end(&self.epochs) {
-            let check = |it: &VerifiedPage| VerifiedPage::check(it.to_buffer(), stamp).ok();
-            if let Some(image) = images.iter().find_map(check) {
-                return vec![image];
-            }
-            if let Some(image) = self.rebuild(io, &wanted.epochs, stamp).await {
-                return vec![image];
-            }
+        let mut images = self.stored_images(io, page).await;
+        if (stamp.fingerprint.is_known() || position < wanted.epochs.proven_end(&self.epochs))
+            && let Some(image) = self.exact(io, &images, &wanted.epochs, stamp).await
+        {
+            return vec![image];
         }
         let shared = (wanted.epochs).shared_end(wanted.end, &self.epochs, self.end);
         let limit = (page, shared.min(position));
@@ -111,11 +123,29 @@ impl SetAsideCopy {
         images
     }
 
-    async fn read(&self, io: &Io, page: PageId) -> Option<VerifiedPage> {
-        let file = self.config.file(FileKind::Pages);
-        let (image, _) = io.read(file, page.offset(), PAGE_BYTES).await.ok()?;
-        let (found, image) = page::recognise(&image, self.config.identity)?;
-        (found == page).then_some(image)
+    /// Those of the page file and of the segments, whatever their versions.
+    async fn stored_images(&self, io: &Io, page: PageId) -> Vec<VerifiedPage> {
+        let read = io.read(self.config.file(FileKind::Pages), page.offset(), PAGE_BYTES);
+        let whole = (read.await.ok()).and_then(|it| page::recognise(&it.0, self.config.identity));
+        let in_place = whole.filter(|it| it.0 == page).map(|it| it.1);
+        in_place
+            .into_iter()
+            .chain(self.segments.image(page).cloned())
+            .collect()
+    }
+
+    async fn exact(
+        &self,
+        io: &Io,
+        stored: &[VerifiedPage],
+        epochs: &Epochs,
+        stamp: Stamp,
+    ) -> Option<VerifiedPage> {
+        let check = |it: &VerifiedPage| VerifiedPage::check(it.to_buffer(), stamp).ok();
+        match stored.iter().find_map(check) {
+            None => self.rebuild(io, epochs, stamp).await,
+            found => found,
+        }
     }
 
     async fn rebuild(&self, io: &Io, epochs: &Epochs, stamp: Stamp) -> Option<VerifiedPage> {
@@ -125,5 +155,48 @@ impl SetAsideCopy {
         let pages = vec![Patchwork::new(stamp, None, usize::MAX)];
         let (mut images, _) = rebuild::rebuild(io, &self.config, history, pages).await;
         VerifiedPage::check(images.pop()?.1, stamp).ok()
+    }
+}
+
+/// A set-aside copy as a database of its own, so that its mail can be read. It holds the whole map.
+#[derive(Clone)]
+pub struct SetAsideSnapshot {
+    copy: SetAsideCopy,
+    map: FlushMap,
+}
+
+impl SetAsideSnapshot {
+    pub fn open(mut config: Config) -> Step<Result<Self, StoreError>> {
+        Routine::start(move |io| async move {
+            let found = recover(&io, &mut config, OpenMode::Existing).await?;
+            let (copy, map) = SetAsideCopy::with_map(config, found);
+            Ok(Self { copy, map })
+        })
+    }
+
+    pub fn timeline(&self) -> Epoch {
+        self.map.epochs.timeline(self.copy.end)
+    }
+
+    /// `None` stands for a page that was never written. The error names one that the files lack.
+    pub fn read(&self, pages: Vec<PageId>) -> Step<Result<Vec<Option<VerifiedPage>>, PageId>> {
+        let copy = self.copy.clone();
+        let stamps = pages
+            .into_iter()
+            .map(|it| self.map.stamp(copy.config.identity, it));
+        let stamps = Vec::from_iter(stamps);
+        Routine::start(move |io| async move {
+            let mut images = Vec::new();
+            for stamp in stamps {
+                if stamp.version == Lsn::NEVER {
+                    images.push(None);
+                    continue;
+                }
+                let stored = copy.stored_images(&io, stamp.page).await;
+                let image = copy.exact(&io, &stored, &copy.epochs, stamp).await;
+                images.push(Some(image.ok_or(stamp.page)?));
+            }
+            Ok(images)
+        })
     }
 }

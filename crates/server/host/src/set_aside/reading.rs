@@ -1,4 +1,4 @@
-//! Reads pages from the copies in `set-aside`, for repair. It changes nothing there.
+//! Reads pages from the copies in `set-aside`, for repair and to put mail back. It changes nothing there.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, SegmentName};
 use candor_replica::SetAsidePages;
-use candor_store::{SetAsideCopy, WantedPages};
+use candor_store::{
+    Config, Epoch, PageId, SetAsideCopy, SetAsideSnapshot, VerifiedPage, WantedPages,
+};
 
 use super::SetAside;
 
@@ -20,6 +22,9 @@ const KEEP_OPEN: Duration = Duration::from_secs(60);
 
 /// By path.
 pub(super) type Opened = BTreeMap<String, (Instant, SetAsideCopy)>;
+
+/// The entry whose mail was read last, and when.
+pub(super) type LastSnapshot = Option<(String, Instant, SetAsideSnapshot)>;
 
 impl SetAside {
     /// The database's entries. Those of a forcing have no old pages, but their log may.
@@ -30,8 +35,8 @@ impl SetAside {
         Ok(copies.map(|it| it.1).collect())
     }
 
-    pub fn find_pages(&self, database: DatabaseId, wanted: &WantedPages) -> SetAsidePages {
-        let copies = self.copies(database);
+    pub fn find_pages(&self, config: Config, wanted: &WantedPages) -> SetAsidePages {
+        let copies = self.copies(config.database);
         let mut found = SetAsidePages {
             images: Vec::new(),
             has_read_error: copies.is_err(),
@@ -39,7 +44,7 @@ impl SetAside {
         for path in copies.unwrap_or_default() {
             let disk = Entry(Path::new(&path), AtomicBool::new(false));
             let mut opened = self.opened.lock();
-            let open = || (Instant::now(), SetAsideCopy::open(wanted).finish(&disk));
+            let open = || (Instant::now(), SetAsideCopy::open(config).finish(&disk));
             let (_, copy) = opened.entry(path.clone()).or_insert_with(open);
             (found.images).extend(copy.find(wanted).finish(&disk));
             if disk.1.into_inner() {
@@ -53,8 +58,45 @@ impl SetAside {
         found
     }
 
+    /// Returns the entry's timeline, and its pages as they were at the end of its log.
+    pub fn read_pages(
+        &self,
+        config: Config,
+        path: &str,
+        pages: Vec<PageId>,
+    ) -> Result<(Epoch, Vec<Option<VerifiedPage>>), String> {
+        let entries = self
+            .copies(config.database)
+            .map_err(|error| error.to_string())?;
+        if !entries.iter().any(|it| it == path) {
+            return Err(format!("{path} is not there"));
+        }
+        let (disk, mut last) = (
+            Entry(Path::new(path), AtomicBool::new(false)),
+            self.snapshot.lock(),
+        );
+        let snapshot = match last.take().filter(|it| it.0 == path) {
+            Some((.., snapshot)) => snapshot,
+            None => (SetAsideSnapshot::open(config).finish(&disk))
+                .map_err(|error| format!("{path} cannot be opened: {error}"))?,
+        };
+        let (timeline, read) = (snapshot.timeline(), snapshot.read(pages).finish(&disk));
+        // A log that gave read errors may have been cut short, and with it the mail.
+        if disk.1.into_inner() {
+            return Err(format!("{path} gives read errors"));
+        }
+        *last = Some((path.to_owned(), Instant::now(), snapshot));
+        Ok((
+            timeline,
+            read.map_err(|page| format!("{path} lacks page {page}"))?,
+        ))
+    }
+
     /// It does not wait for a search.
     pub fn close_old_copies(&self) {
+        if let Some(mut last) = self.snapshot.try_lock() {
+            last.take_if(|(_, at, _)| at.elapsed() >= KEEP_OPEN);
+        }
         if let Some(mut opened) = self.opened.try_lock() {
             opened.retain(|_, (at, _)| at.elapsed() < KEEP_OPEN);
         }

@@ -43,7 +43,7 @@ impl Run {
 }
 
 /// Where each epoch of a log began. It grows by one entry a failover.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Epochs {
     starts: Vec<EpochStart>,
     /// An epoch has none if an earlier release opened it, or the map was made from an archive.

@@ -123,10 +123,12 @@ impl Store {
     /// What to ask of a copy that was set aside.
     pub fn want(&self, pages: &[PageId]) -> WantedPages {
         WantedPages {
-            config: self.config,
             epochs: self.log.epochs.clone(),
             end: self.end().position,
-            pages: pages.iter().map(|&it| self.pager.wanted(it)).collect(),
+            pages: pages
+                .iter()
+                .map(|&it| (it, self.version(it), self.pager.map.fingerprint(it)))
+                .collect(),
         }
     }
 

@@ -28,7 +28,7 @@ fn lead(node: &mut Node, epoch: u32, nonce: u64) {
 
 fn supplied(set_aside: &Node, to: &Node, page: u32) -> Option<Lsn> {
     let (wanted, disk) = (to.want(&[PageId(page)]), &*set_aside.disk);
-    let copy = SetAsideCopy::open(&wanted).finish(disk);
+    let copy = SetAsideCopy::open(*to.config()).finish(disk);
     claimed_version(&copy.find(&wanted).finish(disk).pop()?.1)
 }
 

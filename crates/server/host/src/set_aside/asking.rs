@@ -1,0 +1,179 @@
+//! Reaches the entries in `set-aside` of any node, also of one that no longer runs that database.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_disk::{Buffer, DatabaseId};
+use candor_replica::{Input, NodeId, SetAsidePages};
+use candor_store::{Epoch, PageId, ReadId, VerifiedPage, WantedPages};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::DIVERGED;
+use crate::Host;
+use crate::copy::{HostedCopy, Work};
+use crate::lifecycle::store_config;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+
+/// The first question has a whole map read.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// So that an answer fits in a frame.
+const MAX_PAGES_AN_ANSWER: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SetAsideQuestion {
+    /// For repair, from all of the database's entries.
+    Find(Box<WantedPages>),
+    /// The pages of the entry with that path, as its own map has them.
+    Read(String, Vec<PageId>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SetAsideAnswer {
+    Found {
+        images: Vec<(PageId, Bytes)>,
+        has_read_error: bool,
+    },
+    Read(Result<(Epoch, Vec<Option<Bytes>>), String>),
+}
+
+impl Host {
+    /// The paths of the whole copies that `node` has set aside. `None` if it does not answer.
+    pub async fn set_aside_copies(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+    ) -> Option<Vec<String>> {
+        let entries = self.report(node).await?.set_aside.into_iter();
+        let copies = entries.filter(|(of, path)| *of == database && path.ends_with(DIVERGED));
+        Some(copies.map(|it| it.1).collect())
+    }
+
+    /// The timeline of such a copy, and the first of the `pages`, or all. `None` was never written.
+    pub async fn read_set_aside(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        path: &str,
+        pages: &[PageId],
+    ) -> Result<(Epoch, BTreeMap<PageId, Option<VerifiedPage>>), String> {
+        let pages = &pages[..pages.len().min(MAX_PAGES_AN_ANSWER)];
+        let question = SetAsideQuestion::Read(path.to_owned(), pages.to_vec());
+        let Some(SetAsideAnswer::Read(read)) = self.ask_set_aside(node, database, question).await
+        else {
+            return Err(format!("node {node} does not answer"));
+        };
+        let ((timeline, images), identity) = (read?, store_config(self, database).identity);
+        let check = |(&page, image): (&PageId, Option<Bytes>)| {
+            let Some(image) = image else {
+                return Ok((page, None));
+            };
+            let whole = VerifiedPage::recognise(&image, identity).filter(|it| it.0 == page);
+            let (_, image) = whole.ok_or_else(|| format!("node {node} sent a bad page {page}"))?;
+            Ok::<_, String>((page, Some(image)))
+        };
+        Ok((
+            timeline,
+            pages
+                .iter()
+                .zip(images)
+                .map(check)
+                .collect::<Result<_, _>>()?,
+        ))
+    }
+
+    /// A node that runs a copy looks in its entries for that copy, which then supplies the others.
+    /// So only this node is asked, and those without one.
+    pub(crate) fn fetch_set_aside(
+        &self,
+        copy: Arc<HostedCopy>,
+        generation: u64,
+        id: ReadId,
+        wanted: Box<WantedPages>,
+    ) {
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let (nodes, copies) = (host.nodes(), host.copies(copy.id));
+            let is_asked = |node: &&NodeId| {
+                **node == host.me() || (!copies.contains(node) && host.is_up(**node))
+            };
+            let ask =
+                |&node| host.ask_set_aside(node, copy.id, SetAsideQuestion::Find(wanted.clone()));
+            let mut found = SetAsidePages::default();
+            for answer in join_all(nodes.iter().filter(is_asked).map(ask)).await {
+                let Some(SetAsideAnswer::Found {
+                    images,
+                    has_read_error,
+                }) = answer
+                else {
+                    found.has_read_error = true;
+                    continue;
+                };
+                (found.images).extend(images.iter().map(|(page, it)| (*page, Buffer::padded(it))));
+                found.has_read_error |= has_read_error;
+            }
+            copy.post(host, Work::Result(generation, Input::SetAside(id, found)));
+        });
+    }
+
+    async fn ask_set_aside(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        question: SetAsideQuestion,
+    ) -> Option<SetAsideAnswer> {
+        let asking = self.ask(node, Question::SetAside(database, question));
+        match timeout(ANSWER_TIMEOUT, asking).await {
+            Ok(Response::SetAside(answer)) => Some(answer),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn answer_from_set_aside(
+        &self,
+        database: DatabaseId,
+        question: SetAsideQuestion,
+        asker: Asker,
+    ) {
+        // By the last listing, so that a hung disk elsewhere in the fleet holds up no repair.
+        let has_entry = self.0.set_aside.entries().iter().any(|it| it.0 == database);
+        if matches!(
+            (&asker, &question),
+            (Asker::Peer(..), SetAsideQuestion::Find(_))
+        ) && !has_entry
+        {
+            return self.respond(asker, Response::SetAside(SetAsidePages::default().into()));
+        }
+        let (host, config) = (self.clone(), store_config(self, database));
+        self.0.runtime.spawn_blocking(move || {
+            let folder = &host.0.set_aside;
+            let answer = match question {
+                SetAsideQuestion::Find(wanted) => folder.find_pages(config, &wanted).into(),
+                SetAsideQuestion::Read(path, pages) => {
+                    let send = |it: Option<VerifiedPage>| Some(Bytes::copy_from_slice(it?.image()));
+                    let read = folder.read_pages(config, &path, pages);
+                    SetAsideAnswer::Read(
+                        read.map(|it| (it.0, it.1.into_iter().map(send).collect())),
+                    )
+                }
+            };
+            host.respond(asker, Response::SetAside(answer));
+        });
+    }
+}
+
+impl From<SetAsidePages> for SetAsideAnswer {
+    fn from(found: SetAsidePages) -> Self {
+        let images = found.images.into_iter();
+        Self::Found {
+            images: images
+                .map(|(page, it)| (page, Bytes::from_owner(it)))
+                .collect(),
+            has_read_error: found.has_read_error,
+        }
+    }
+}
