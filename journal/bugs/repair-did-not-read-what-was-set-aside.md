@@ -31,3 +31,5 @@ Session 4 looked for a proof that two copies share a history, by reading, and bu
 - Taking nothing from the epoch that a forcing cut off is safe, but most often that epoch has all the mail. It would bring the old bug back.
 - The log's hash at the fork proves it, but the running copy has recycled that log. The id of its next epoch covers the hash, and also a random number that is gone.
 - The map could keep that hash. That changes the format, and the entry can confirm it only while its own log has that position. So it must either refuse good pages, or still let some wrong ones through. It is the fix left to try.
+
+**Both limits were lifted later,** by [a fingerprint beside each version](../page-fingerprints.md). Entries on nodes without a copy are read too.

@@ -234,16 +234,23 @@ fn a_root_file_beyond_use_is_named_and_left_alone() {
 
 #[test]
 fn a_foreign_copy_is_left_alone_however_little_of_it_there_is() {
-    for keeps_files in [true, false] {
+    use FileKind::{Log, MapA, Pages};
+    for kept in [&FileKind::ALL[..], &[Pages], &[Log], &[MapA], &[]] {
         let mut node = Node::leader();
         for kind in FileKind::ALL {
-            match keeps_files || kind == FileKind::Root {
+            match kept.contains(&kind) || kind == FileKind::Root {
                 true => drop(Harm::Foreign.strike(&node, kind, 0)),
                 false => node.truncate(kind, 0),
             }
         }
         let foreign = finding(FileKind::Root, 0, Damage::Foreign);
-        assert_refused(&mut node, &ALL_MODES, &foreign);
+        // Roots alone hold no mail, and are just what two misdirected writes leave on a new disk.
+        let modes = if kept.is_empty() {
+            &ALL_MODES[..2]
+        } else {
+            &ALL_MODES
+        };
+        assert_refused(&mut node, modes, &foreign);
     }
 }
 
