@@ -32,7 +32,7 @@ enum Step {
     Invent {
         from: u8,
         to: u8,
-        message: Message,
+        message: Box<Message>,
     },
     Tick(u8),
     Wait(u8),
@@ -99,7 +99,7 @@ fn take(trio: &mut Trio, number: u64, step: Step) {
             }
         }
         Step::Invent { from, to, message } => {
-            trio.give(node(to), Input::Message(node(from), message))
+            trio.give(node(to), Input::Message(node(from), *message))
         }
         Step::Tick(ticks) => trio.tick(usize::from(ticks % 32)),
         Step::Wait(ticks) => trio.wait(TICK * ticks.into()),
@@ -176,7 +176,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 seeds.push(then(&[Invent {
                     from: 1,
                     to: 0,
-                    message: message.clone(),
+                    message: Box::new(message.clone()),
                 }]));
             }
         }
