@@ -20,3 +20,6 @@ its transaction log has a field `initial_modseq`, and Dovecot 2.3.19 goes on fro
 both servers. Other versions were not tried. With `INDEX=`, Dovecot looks for the file elsewhere, and the operator must move it.
 
 An export also starts above the UIDs and MODSEQs that a folder has yet to skip, after commits that every disk forgot.
+
+**A guess that this broke.** A pass over a Maildir must raise MODSEQs that came from the server, and knew those by their size: under half of the time in milliseconds.
+A Dovecot that goes on from an export has larger ones. So a folder now records whether its MODSEQs are its own. A folder of 633bdd2 has no such record, and is raised once more.

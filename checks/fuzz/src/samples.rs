@@ -184,6 +184,7 @@ fn transfer() -> impl Iterator<Item = Change> {
             uids: vec![Uid(9000)],
         },
         Step::Finish {
+            has_own_modseqs: false,
             folder,
             uid_next: Uid(9002),
             highest_modseq: ModSeq(12),

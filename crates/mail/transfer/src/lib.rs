@@ -1,7 +1,7 @@
 //! Copies an account with its UIDs, so that no mail app notices: journal/mailbox-transfer.md.
 //!
 //! A [`Source`] lists folders and reads messages: an IMAP server, a Maildir, or an [`Account`] of
-//! Candor. A [`Sink`] takes the messages of one folder, and [`pump`] joins the two. A [`Pass`] makes
+//! Candor. A [`Sink`] takes the messages of one folder, and [`pump`] joins the two. A [`MigrationPass`] makes
 //! an account equal to a source. It keeps no state of its own, so it resumes by being run again.
 
 mod account;
@@ -25,7 +25,7 @@ pub use compare::{Comparison, Difference, Strictness, compare};
 pub use error::{Error, Result};
 pub use hidden::Unhidden;
 pub use omission::{Omission, Omitted};
-pub use pass::{Outcome, Pass};
+pub use pass::{MigrationPass, Outcome};
 pub use pump::{Progress, Sink, pump};
 pub use source::{
     Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey,

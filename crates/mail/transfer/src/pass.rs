@@ -19,7 +19,7 @@ use crate::steps::{ClosedFolder, Steps};
 use crate::{Account, Error, Listing, Progress, Result, Source, Summary, compare, pump};
 use crate::{Omission, Omitted};
 
-pub struct Pass<'p> {
+pub struct MigrationPass<'p> {
     /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
     pub may_replace: bool,
     /// Mail may be hidden although this may be its only copy, as after the cut-over.
@@ -61,7 +61,7 @@ struct Delta {
     expunged: Vec<Summary>,
 }
 
-impl Pass<'_> {
+impl MigrationPass<'_> {
     /// If it fails, each folder is whole, as of this pass or the last, or else closed.
     pub async fn run<S: MailService>(
         &self,
@@ -147,8 +147,13 @@ impl Pass<'_> {
         let here = folder.here.clone().expect("every folder has been begun");
         let (id, last) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?);
         let inventory = steps.account.inventory(id).await?;
+        // For a source without MODSEQs. If these are a server's, that may have gone on since.
+        let least_modseq = match last.has_own_modseqs {
+            true => ModSeq(0),
+            false => self.first_modseq,
+        };
         let delta = async {
-            let delta = self.delta(&listing, &inventory, last.uid_next)?;
+            let delta = self.delta(&listing, &inventory, last.uid_next, least_modseq)?;
             check_same_content(source, &steps.account, &here, &delta.doubtful, &inventory).await?;
             Ok(delta)
         };
@@ -161,14 +166,14 @@ impl Pass<'_> {
                 let name = std::slice::from_ref(&here.folder.name);
                 folder.here = steps.account.origins(name).await?.pop();
                 begin(steps, folder).await?;
-                self.delta(&listing, &[], Uid(1))?
+                self.delta(&listing, &[], Uid(1), least_modseq)?
             }
             delta => delta?,
         };
         if keeps_all {
             outcome.kept += std::mem::take(&mut delta.expunged).len() as u64;
         }
-        let highest_modseq = listing.highest_modseq.unwrap_or(self.least_modseq());
+        let highest_modseq = listing.highest_modseq.unwrap_or(least_modseq);
         let is_level = last.phase == Phase::Whole
             && last.is_validity_shared == folder.is_validity_shared
             && here.folder.uid_next >= listing.uid_next
@@ -198,17 +203,19 @@ impl Pass<'_> {
             folder: id,
             uid_next: listing.uid_next,
             highest_modseq: listing.highest_modseq.unwrap_or(self.first_modseq),
+            has_own_modseqs: listing.highest_modseq.is_none(),
         };
         steps.take(finish).await.map(drop)
     }
 
-    /// For a source without MODSEQs. A lower one is from a pass over IMAP, and the server has gone on since.
-    fn least_modseq(&self) -> ModSeq {
-        ModSeq(self.first_modseq.0 / 2)
-    }
-
     /// Sessions may have seen the UIDs below `shown`, so none of those can be added.
-    fn delta(&self, listing: &Listing, inventory: &[Summary], shown: Uid) -> Result<Delta> {
+    fn delta(
+        &self,
+        listing: &Listing,
+        inventory: &[Summary],
+        shown: Uid,
+        least_modseq: ModSeq,
+    ) -> Result<Delta> {
         let mut delta = Delta::default();
         let diverged = |why| Err(Error::Diverged(why));
         if listing.uid_next < shown {
@@ -241,11 +248,7 @@ impl Pass<'_> {
                     if is_redated || is_resized || guesses.may_be_mistaken(here, message) {
                         delta.doubtful.push(message.clone());
                     }
-                    let least = if has_modseq {
-                        modseq
-                    } else {
-                        self.least_modseq()
-                    };
+                    let least = if has_modseq { modseq } else { least_modseq };
                     let flags = listing.flags_beside(message, here);
                     if is_redated || here.modseq < least || !same_flags(&here.flags, &flags) {
                         delta.updates.push(Update {

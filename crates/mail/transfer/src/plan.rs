@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
 
-use crate::{Error, Pass, Result, SourceFolder, Survey};
+use crate::{Error, MigrationPass, Result, SourceFolder, Survey};
 
 pub(crate) struct Plan {
     pub folders: Vec<Planned>,
@@ -42,7 +42,7 @@ pub(crate) fn plan(
     survey: &Survey,
     here: Vec<FolderOrigin>,
     namespace: &Namespace,
-    pass: &Pass,
+    pass: &MigrationPass,
 ) -> Result<Plan> {
     let (folders, may_replace) = (&survey.folders, pass.may_replace);
     let mut clashes = name_clashes(folders);

@@ -22,7 +22,7 @@ use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
 use candor_transfer::maildir::MaildirSource;
 use candor_transfer::{
-    Account, Comparison, Excluded, Outcome, Pass, Progress, Source, Strictness, compare,
+    Account, Comparison, Excluded, MigrationPass, Outcome, Progress, Source, Strictness, compare,
 };
 use tokio::task::JoinSet;
 
@@ -291,7 +291,7 @@ impl Migration {
         mut account: Account<Remote>,
     ) -> candor_transfer::Result<(Outcome, Comparison)> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let pass = Pass {
+        let pass = MigrationPass {
             may_replace: self.options.replace,
             may_delete: self.options.allow_deletions,
             is_vouched_for: self.options.never_served,

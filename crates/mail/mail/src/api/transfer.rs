@@ -65,6 +65,8 @@ pub enum Step {
         folder: FolderId,
         uid_next: Uid,
         highest_modseq: ModSeq,
+        /// The source told none, so they were all raised above any that it can have given.
+        has_own_modseqs: bool,
     },
     /// `FolderDeleted`, or `Done` if there is no such folder. It must have been discarded, and emptied.
     Delete { name: String },
@@ -110,6 +112,8 @@ pub struct Transferred {
     pub is_cut_over: bool,
     /// The folder's UIDNEXT when a transfer last opened it to sessions.
     pub uid_next: Uid,
+    /// See [`Step::Finish`].
+    pub has_own_modseqs: bool,
     /// Since then, a session has changed or renamed it, or mail was delivered to it.
     pub is_changed: bool,
     /// It holds messages that no transfer brought.

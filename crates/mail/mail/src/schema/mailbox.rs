@@ -101,6 +101,8 @@ record! {
         7 => is_renamed: bool,
         /// Absent if a build wrote this that did not keep it.
         8 => source: Option<SourceValidity>,
+        /// As the last transfer that finished it said.
+        9 => has_own_modseqs: bool,
     }
 
     #[derive(Clone, Copy, Debug, PartialEq)]

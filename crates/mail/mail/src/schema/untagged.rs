@@ -79,6 +79,7 @@ impl Reader<'_> {
 
     fn origin(&mut self) -> Decoded<Origin> {
         Ok(Origin {
+            has_own_modseqs: false,
             validity: UidValidity(self.take()?),
             is_validity_shared: self.take()?,
             transfer: TransferId(self.take()?),

@@ -76,6 +76,7 @@ fn a_folder_is_stored_with_its_skips_whatever_its_origin_has() {
         is_kept: true,
     };
     let origin = |source| Origin {
+        has_own_modseqs: false,
         validity: UidValidity(7),
         is_validity_shared: false,
         transfer: TransferId(1),

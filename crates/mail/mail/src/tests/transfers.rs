@@ -63,6 +63,7 @@ fn add_one(folder: FolderId, uid: u32, modseq: u64) -> Step {
 
 pub(super) fn finish(folder: FolderId, uid_next: u32, highest_modseq: u64) -> Step {
     Step::Finish {
+        has_own_modseqs: false,
         folder,
         uid_next: Uid(uid_next),
         highest_modseq: ModSeq(highest_modseq),

@@ -13,13 +13,14 @@ use crate::account::disk_space;
 use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
+use crate::folder::names;
 use crate::job::{Result, Stop};
 use crate::message::stored;
 use crate::schema::keys::HIDDEN;
 use crate::schema::{Charge, Hidden, records};
-use crate::transfer::expiry;
+use crate::transfer::{Transfer, expiry, unseen_modseq};
 use crate::{Flags, FolderId, HiddenId, HiddenMessage, MAX_STEP_MESSAGES, PIECE_BYTES};
-use crate::{Packed, Refusal, Uid, Uses};
+use crate::{ModSeq, Packed, Phase, Refusal, Uid, Uses};
 
 impl HiddenId {
     pub(crate) fn key(self) -> Key {
@@ -52,16 +53,35 @@ pub(crate) fn all() -> KeyRange {
     KeyRange::prefix(&[HIDDEN])
 }
 
-/// For an entry that has just left its folder.
-pub(crate) fn hide(
-    pages: &mut dyn WritePages,
-    tree: Tree,
-    id: HiddenId,
-    it: &Hidden,
-) -> Result<()> {
-    let bytes = it.folder.len() + it.entry.flags.keyword_bytes();
-    disk_space::require_for_entries(pages, limits::stored_bytes(bytes as u64))?;
-    records::put(pages, tree, &id.key(), it)
+impl Transfer<'_, '_> {
+    pub(super) fn hide(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        name: &str,
+        uids: &[Uid],
+    ) -> Result<()> {
+        let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
+        let (tree, name) = (self.mailbox.tree()?, names::new_name(name)?);
+        let due = expiry::schedule(pages, self.address, self.now)?;
+        let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
+        for &uid in uids {
+            if let Some(entry) = self.find(pages, id, uid)? {
+                edit.remove(pages, uid, &entry)?;
+                let id = HiddenId {
+                    due,
+                    folder: id,
+                    uid,
+                    stored: entry.stored.0,
+                };
+                let bytes = name.len() + entry.flags.keyword_bytes();
+                disk_space::require_for_entries(pages, limits::stored_bytes(bytes as u64))?;
+                let folder = name.clone();
+                records::put(pages, tree, &id.key(), &Hidden { folder, entry })?;
+            }
+        }
+        self.conclude(pages, edit)
+    }
 }
 
 pub(crate) fn destroy(pages: &mut dyn WritePages, tree: Tree, id: HiddenId) -> Result<()> {

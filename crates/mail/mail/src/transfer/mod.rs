@@ -19,11 +19,10 @@ use crate::folder::{expunges, folders, names};
 use crate::job::{Result, Stop, Time};
 use crate::message::{append, flags};
 use crate::schema::{
-    Charge, Entry, FolderState, Hidden, Origin, Past, SourceValidity, Task, keys, records,
+    Charge, Entry, FolderState, Origin, Past, SourceValidity, Task, keys, records,
 };
 use crate::{
-    Address, Answer, Change, FolderId, HiddenId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES,
-    MAX_STEP_MESSAGES, Update,
+    Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
 };
 use crate::{ModSeq, NewMessage, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
@@ -103,7 +102,8 @@ impl Transfer<'_, '_> {
                 folder,
                 uid_next,
                 highest_modseq,
-            } => self.finish(pages, folder, uid_next, highest_modseq)?,
+                has_own_modseqs,
+            } => self.finish(pages, folder, uid_next, highest_modseq, has_own_modseqs)?,
             Step::Delete { ref name } => {
                 if let Some(named) = self.mailbox.named(pages, &canonical_name(name))? {
                     if self.held(pages, named.id, &[Phase::Discarded])?.0.messages > 0 {
@@ -197,6 +197,8 @@ impl Transfer<'_, '_> {
             uid_next,
             modseq,
             is_renamed: false,
+            has_own_modseqs: uid_next > Uid(1)
+                && before.origin.is_some_and(|it| it.has_own_modseqs),
             source: Some(SourceValidity {
                 validity: shown,
                 is_kept,
@@ -316,39 +318,13 @@ impl Transfer<'_, '_> {
         self.conclude(pages, edit)
     }
 
-    fn hide(
-        &mut self,
-        pages: &mut dyn WritePages,
-        id: FolderId,
-        name: &str,
-        uids: &[Uid],
-    ) -> Result<()> {
-        let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
-        let (tree, name) = (self.mailbox.tree()?, names::new_name(name)?);
-        let due = expiry::schedule(pages, self.address, self.now)?;
-        let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
-        for &uid in uids {
-            if let Some(entry) = self.find(pages, id, uid)? {
-                edit.remove(pages, uid, &entry)?;
-                let id = HiddenId {
-                    due,
-                    folder: id,
-                    uid,
-                    stored: entry.stored.0,
-                };
-                let folder = name.clone();
-                hidden::hide(pages, tree, id, &Hidden { folder, entry })?;
-            }
-        }
-        self.conclude(pages, edit)
-    }
-
     fn finish(
         &mut self,
         pages: &mut dyn WritePages,
         id: FolderId,
         uid_next: Uid,
         highest_modseq: ModSeq,
+        has_own_modseqs: bool,
     ) -> Result<()> {
         let (before, origin) = self.held(pages, id, &[Phase::Filling, Phase::Whole])?;
         if origin.phase == Phase::Whole {
@@ -362,6 +338,7 @@ impl Transfer<'_, '_> {
         expunges::forget_all(pages, self.mailbox.tree()?, &mut folder)?;
         folder.origin = Some(Origin {
             phase: Phase::Whole,
+            has_own_modseqs,
             uid_next: folder.uid_next,
             modseq: folder.highest_modseq,
             ..origin

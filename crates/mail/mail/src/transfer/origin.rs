@@ -87,6 +87,7 @@ impl Mailbox<'_> {
             is_cut_over: origin.may_hide_cut_over()
                 || !self.is_salvaged && Past::read(pages, self.tree()?)?.is_cut_over,
             uid_next: origin.uid_next,
+            has_own_modseqs: origin.has_own_modseqs,
             is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
             has_own_mail: is_whole
                 && !self.is_salvaged

@@ -234,6 +234,31 @@ async fn a_pass_over_the_files_raises_the_modseqs_that_came_from_their_server() 
 }
 
 #[tokio::test]
+async fn so_it_does_if_those_were_nearly_as_high_as_its_own_but_only_once() {
+    let (server, target) = (Store::new(), Store::new());
+    server.append(INBOX, 0, Vec::new());
+    let directory = tempfile::tempdir().unwrap();
+    let (path, progress) = (directory.path().join("Maildir"), &Progress::default());
+    (export(&mut server.account(), &path, progress).await).unwrap();
+    pass(&mut server.account(), &target).await.unwrap();
+    let servers = target.listings().await[0].1.messages[0].modseq.0;
+    for (first_modseq, updated) in [(servers + 1, 1), (servers + 100, 0)] {
+        let pass = MigrationPass {
+            may_replace: false,
+            may_delete: false,
+            is_vouched_for: false,
+            first_modseq: ModSeq(first_modseq),
+            progress,
+        };
+        let (mut files, account) = (MaildirSource::new(path.clone()), target.account());
+        assert_eq!(
+            pass.run(&mut files, &account).await.unwrap().updated,
+            updated
+        );
+    }
+}
+
+#[tokio::test]
 async fn no_link_leads_out_of_a_maildir() {
     let other = Maildir::new();
     for (link, target) in [

@@ -15,7 +15,7 @@ use candor_mail::{NewMessage, Operation, Query, Refusal, Reply, Request, UidSet,
 use candor_protocol::MailService;
 use candor_transfer::maildir::{MaildirSource, export};
 use candor_transfer::{
-    Account, Listing, Outcome, Pass, Progress, Result, Source, Strictness, compare,
+    Account, Listing, MigrationPass, Outcome, Progress, Result, Source, Strictness, compare,
 };
 use proptest::prelude::*;
 
@@ -190,7 +190,7 @@ async fn pass(source: &mut impl Source, target: &Store) -> Result<Outcome> {
 }
 
 async fn pass_with(source: &mut impl Source, target: &Store, may_delete: bool) -> Result<Outcome> {
-    let pass = Pass {
+    let pass = MigrationPass {
         may_replace: true,
         may_delete,
         is_vouched_for: false,
