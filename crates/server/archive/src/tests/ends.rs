@@ -1,5 +1,6 @@
 //! An archive that ends earlier than it did, or differs, or was not kept up.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_store::Epoch;
@@ -162,4 +163,17 @@ async fn nothing_is_pruned_by_one_clock() {
         _ = tokio::time::timeout(Duration::from_secs(3700), archiver.run()).await;
         assert_eq!(rig.timeline().sets().await.unwrap() != sets, is_pruned);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_outvoted_dates_no_page_set() {
+    let rig = Rig::new();
+    rig.copy.has_other_clocks.store(true, Ordering::Relaxed);
+    rig.copy.other_clocks_error.store(3600, Ordering::Relaxed);
+    rig.copy.fill(0..8);
+    rig.flush().await;
+    let (timeline, earliest) = (rig.timeline(), seconds_on(3000));
+    let (sets, packs) = (timeline.sets().await, timeline.packs().await);
+    assert!(sets.unwrap()[0].time > earliest);
+    assert!(packs.unwrap().pop_first().unwrap().0.time > earliest);
 }

@@ -38,6 +38,8 @@ pub struct Lone {
     pub clock_error: AtomicI64,
     /// Whether other nodes' clocks say so.
     pub has_other_clocks: AtomicBool,
+    /// By how many seconds those are ahead of this machine's.
+    pub other_clocks_error: AtomicI64,
     /// What two clocks agree on, for pruning. The archive's own clock bounds it.
     pub rough_time: Mutex<Option<UnixMs>>,
     pub recorded_end: Mutex<Option<(Epoch, LogPoint)>>,
@@ -109,6 +111,7 @@ impl Lone {
             is_busy: AtomicBool::new(false),
             clock_error: AtomicI64::new(0),
             has_other_clocks: AtomicBool::new(false),
+            other_clocks_error: AtomicI64::new(0),
             rough_time: Mutex::new(Some(UnixMs::LATEST)),
             recorded_end: Mutex::default(),
             timings_elsewhere: Mutex::default(),
@@ -238,9 +241,9 @@ impl LiveCopy for Arc<Lone> {
     }
 
     fn latest_time(&self) -> Option<UnixMs> {
-        self.has_other_clocks
-            .load(Ordering::Relaxed)
-            .then(UnixMs::now)
+        let error = 1000 * self.other_clocks_error.load(Ordering::Relaxed);
+        let time = || UnixMs(UnixMs::now().0.saturating_add_signed(error));
+        self.has_other_clocks.load(Ordering::Relaxed).then(time)
     }
 
     fn rough_time(&self) -> Option<UnixMs> {

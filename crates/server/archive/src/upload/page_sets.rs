@@ -11,7 +11,7 @@ use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
 use super::{Archiver, LiveCopy, Pace};
 use crate::format::{Index, Location, Manifest, Pack, PackName, RANGE_PAGES, Seal};
 use crate::format::{SetKind, SetName, Stored};
-use crate::rules::Progress;
+use crate::rules::{Progress, is_clearly_after};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
@@ -47,11 +47,19 @@ struct OpenPack {
 }
 
 impl<C: LiveCopy> Archiver<C> {
+    /// By this node's clock, unless others outvote it: pruning goes by the times in names.
+    fn now(&self) -> UnixMs {
+        let (agreed, own) = (self.copy.latest_time(), UnixMs::now());
+        let differs = |&it: &UnixMs| is_clearly_after(it, own) || is_clearly_after(own, it);
+        agreed.filter(differs).unwrap_or(own)
+    }
+
     pub(super) async fn upload_page_sets(&self, timeline: &Timeline) -> Result<Infallible> {
         let mut retry_after = RETRY_AFTER;
         loop {
             let applied = self.inspect(timeline, |store| store.applied().position)?;
-            let is_due = |it: &mut Progress| it.is_set_due(applied, UnixMs::now(), &self.settings);
+            let now = self.now();
+            let is_due = |it: &mut Progress| it.is_set_due(applied, now, &self.settings);
             let wanted = self.state.lock().wanted_set.clone();
             if wanted.is_none() && !self.with_progress(is_due)? {
                 sleep(LOOK_EVERY).await;
@@ -114,7 +122,7 @@ impl<C: LiveCopy> Archiver<C> {
             },
             used: BTreeMap::new(),
             newest_version: Position(0),
-            open: OpenPack::new(timeline, number),
+            open: OpenPack::new(timeline, number, self.now()),
             unsaved_bytes: 0,
             repair_wait: Duration::ZERO,
             pace: Pace::new(self.settings.bytes_a_second),
@@ -136,9 +144,9 @@ impl<C: LiveCopy> Archiver<C> {
 }
 
 impl OpenPack {
-    fn new(timeline: &Timeline, number: u32) -> Self {
+    fn new(timeline: &Timeline, number: u32, time: UnixMs) -> Self {
         let name = PackName {
-            time: UnixMs::now(),
+            time,
             random: u64::from_le_bytes(crate::random()),
         };
         Self {
@@ -250,7 +258,7 @@ impl<C: LiveCopy> Builder<'_, C> {
             return Ok(());
         }
         self.archiver.history.check_label().await?;
-        let next = OpenPack::new(self.timeline, self.open.number + 1);
+        let next = OpenPack::new(self.timeline, self.open.number + 1, self.archiver.now());
         let full = std::mem::replace(&mut self.open, next);
         let (object, bytes) = (
             self.timeline.pack_object(full.name),
@@ -293,7 +301,7 @@ impl<C: LiveCopy> Builder<'_, C> {
         let name = SetName {
             from: self.manifest.from.position,
             through,
-            time: UnixMs::now(),
+            time: self.archiver.now(),
             kind,
         };
         // A copy that has been opened again may have gone back.
