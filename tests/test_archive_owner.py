@@ -153,3 +153,18 @@ class Completeness(OwnerCase):
             node.fault("clear")
         self.assert_refused("long change", "user restore", USER, "--at", during)
         self.assertIn("3,000 messages", self.succeed("user restore", USER, "--at", before))
+
+
+class SecondRestore(OwnerCase):
+    def test_a_second_restore_does_not_make_a_renamed_folder_again(self):
+        self.begin()
+        with contextlib.closing(self.cluster.living().imap(USER)) as session:
+            session.ok("CREATE Old")
+            then = moment()
+            for command in ("DELETE Old", "RENAME Old New"):
+                session.ok(command)
+                self.succeed("user restore", USER, "--at", then)
+            self.assertEqual(set(self.mailbox(USER)), {"INBOX", "New"})
+            session.ok("DELETE New")
+        self.succeed("user restore", USER, "--at", then)
+        self.assertEqual(set(self.mailbox(USER)), {"INBOX", "Old"})

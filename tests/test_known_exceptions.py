@@ -6,7 +6,6 @@ import unittest
 
 import test_behind_long_changes
 from harness import mail
-from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
@@ -162,24 +161,3 @@ class HalfClosedScript(ClusterCase):
     @unittest.expectedFailure
     def test_a_sieve_client_that_closes_its_sending_half_can_make_changes(self):
         self.assertRegex(self.response, "^OK")
-
-
-class RestoredFolderIsRenamed(ArchiveCase):
-    def setUp(self):
-        super().setUp()
-        self.start(databases=1, users=1)
-        self.deliver([USER])
-        self.flush()
-        with contextlib.closing(self.cluster.living().imap(USER)) as session:
-            session.ok("CREATE Old")
-            then = moment()
-            for command in ("DELETE Old", "RENAME Old New"):
-                session.ok(command)
-                result = self.cluster.command("user restore", USER, "--at", then)
-                self.assertEqual(result.returncode, 0, result.stderr)
-        self.names = set(self.mailbox(USER))
-
-    # Known issue: nothing records which folder a restore has made for which.
-    @unittest.expectedFailure
-    def test_a_second_restore_does_not_make_a_renamed_folder_again(self):
-        self.assertEqual(self.names, {"INBOX", "New"})

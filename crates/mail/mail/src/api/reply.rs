@@ -78,6 +78,8 @@ pub enum Answer {
         script: Option<Bytes>,
         namespace: Namespace,
     },
+    /// Each folder that is gone, with the one that a restore has made for it.
+    StandIns(Vec<(FolderId, FolderId)>),
     Scripts(Scripts),
     Script(Result<Bytes, ScriptRefusal>),
     Sending(Sending),

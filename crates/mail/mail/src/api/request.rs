@@ -104,6 +104,8 @@ pub enum Query {
     Inventory { folder: FolderId, from: Uid },
     /// `Recipient`. Of an account with no quota and no active script, it reads nothing of the mailbox.
     Recipient,
+    /// `StandIns`, for the folders of that timeline.
+    StandIns { timeline: candor_store::Epoch },
     /// `Scripts`.
     Scripts,
     /// `Script`.
@@ -157,6 +159,11 @@ pub enum Change {
     Subscribe { name: String },
     /// `Done`, even if it was not subscribed.
     Unsubscribe { name: String },
+    /// `Done`. A restore has made the folder `name` for one that is `gone`, of that timeline.
+    NoteStandIn {
+        gone: (candor_store::Epoch, FolderId),
+        name: String,
+    },
     /// `Done`. At most one piece of a long or slow message. Pieces go in order.
     Upload {
         upload: UploadId,
@@ -270,6 +277,7 @@ impl Change {
             | Self::RenewUpload { .. }
             | Self::Append { .. }
             | Self::File { .. }
+            | Self::NoteStandIn { .. }
             | Self::AppendBatch { .. } => false,
         }
     }

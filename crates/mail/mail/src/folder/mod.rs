@@ -9,5 +9,6 @@ pub(crate) mod names;
 pub(crate) mod news;
 pub(crate) mod recent;
 pub(crate) mod skips;
+pub(crate) mod stand_ins;
 pub(crate) mod vacated;
 pub(crate) mod validity;

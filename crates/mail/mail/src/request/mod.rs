@@ -70,6 +70,7 @@ pub(crate) fn query(
             true => Answer::Done,
             false => return Err(Refusal::AccountsInDoubt.into()),
         },
+        &Query::StandIns { timeline } => Answer::StandIns(open(pages)?.stand_ins(pages, timeline)?),
         Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
         Query::Script { name } => {
             let source = open(pages)?.script(pages, name)?;
@@ -326,6 +327,7 @@ fn apply(
             return begin(pages, mailbox, task);
         }
         Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
+        Change::NoteStandIn { gone, name } => open(pages)?.note_stand_in(pages, *gone, name)?,
         Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
         Change::Upload {
             upload,

@@ -24,12 +24,14 @@
 //! 22, sending id                     a redirect in the outbox
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
+//! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
 //! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out of its folder
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
 use std::ops::Bound;
 
+use candor_store::Epoch;
 use candor_tree::{Key, KeyRange, join};
 
 use crate::folder::marks::Mark;
@@ -52,6 +54,7 @@ const SENDING: u8 = 21;
 pub(crate) const OUTBOX: u8 = 22;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
+const STAND_IN: u8 = 32;
 pub(crate) const HIDDEN: u8 = 40;
 /// What the keys of all uploads start with.
 pub(crate) const UPLOADS: &[u8] = &[UPLOAD];
@@ -234,6 +237,22 @@ pub(crate) fn script(name: &str) -> Vec<u8> {
 
 pub(crate) fn vacated(name_hash: u64) -> Key {
     join(&[&[VACATED], &name_hash.to_be_bytes()])
+}
+
+pub(crate) fn stand_in(timeline: Epoch, gone: FolderId) -> Key {
+    join(&[
+        &[STAND_IN],
+        &timeline.0.to_be_bytes(),
+        &gone.0.to_be_bytes(),
+    ])
+}
+
+pub(crate) fn stand_ins(timeline: Epoch) -> KeyRange {
+    KeyRange::prefix(&join(&[&[STAND_IN], &timeline.0.to_be_bytes()]))
+}
+
+pub(crate) fn parse_gone_folder(stand_in_key: &[u8]) -> Result<FolderId> {
+    Ok(FolderId(u32::from_be_bytes(tail(stand_in_key)?.1)))
 }
 
 pub(crate) fn sending(id: SendingId) -> Key {

@@ -14,6 +14,7 @@ mod receipts;
 pub(crate) mod records;
 mod rows;
 mod shared;
+mod stand_in;
 mod tagged;
 mod tasks;
 #[cfg(test)]
@@ -27,4 +28,5 @@ pub(crate) use outbox::*;
 pub(crate) use receipts::*;
 use records::Single;
 pub(crate) use shared::*;
+pub(crate) use stand_in::*;
 pub(crate) use tasks::*;

@@ -159,8 +159,12 @@ async fn restore(
     let present = now.inventory().await?;
 
     let is_same_timeline = timeline == service.timeline();
-    let as_it_is_now =
-        |it| find_again(it, &old, &present, is_same_timeline).filter(|_| !is_made_anew);
+    let stand_ins = now.stand_ins(timeline).await?;
+    let as_it_is_now = |folder: &Folder| {
+        let same = find_again(folder, &old, &present, is_same_timeline).filter(|_| !is_made_anew);
+        let stand_in = stand_ins.get(&folder.id.0);
+        same.or_else(|| present.folders.iter().find(|it| Some(&it.id) == stand_in))
+    };
     let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
     let homes = BTreeMap::from_iter(
         old.folders
@@ -182,7 +186,12 @@ async fn restore(
                     Err(ApiError::Refused(why)) if messages.is_empty() && !why.is_temporary() => {
                         (done.folders_left_out).push((folder.name.clone(), why.to_string()));
                     }
-                    is_new => (done.folders_created).extend(is_new?.then(|| folder.name.clone())),
+                    Ok(true) => {
+                        let (gone, name) = ((timeline, folder.id), folder.name.clone());
+                        done.folders_created.push(name.clone());
+                        (service.change(&user, Change::NoteStandIn { gone, name })).await?;
+                    }
+                    existing => _ = existing?,
                 }
                 &folder.name
             }

@@ -8,6 +8,7 @@ use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
 use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query, Request};
 use candor_mail::{Uid, UidSet, Unanswered};
+use candor_store::Epoch;
 
 use crate::ApiError;
 
@@ -177,6 +178,17 @@ impl Reader<'_> {
             uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
         }
         Ok(())
+    }
+
+    /// The id of the folder that an earlier restore has made for each of that timeline's.
+    pub async fn stand_ins(
+        &mut self,
+        timeline: Epoch,
+    ) -> Result<BTreeMap<u32, FolderId>, ApiError> {
+        match self.ask(Query::StandIns { timeline }).await? {
+            Answer::StandIns(all) => Ok(all.into_iter().map(|(gone, it)| (gone.0, it)).collect()),
+            _ => Err(unexpected()),
+        }
     }
 
     pub async fn scripts(&mut self) -> Result<Vec<String>, ApiError> {
