@@ -131,20 +131,19 @@ class LoneActive(Moves, ClusterCase):
         return self.active().imap(address(0)).status("INBOX")["UIDVALIDITY"]
 
     def test_it_rebuilds_a_copy_on_an_operators_word(self):
-        result = self.cluster.command("coordinator not-restored")
+        refused = self.cluster.command("coordinator not-restored")
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("--accept-data-loss", refused.stderr)
+        self.assertFalse(happens(lambda: self.joining.id in self.holders(), 8))
+        result = self.cluster.command("coordinator vouch", "--accept-data-loss")
         self.assertIn("Database 0 may be rebuilt", result.stdout, result.stderr)
 
         # On a busy machine the watch may break once more.
         def has_moved():
-            self.cluster.command("coordinator not-restored")
+            self.cluster.command("coordinator vouch", "--accept-data-loss")
             return self.joining.id in self.holders()
 
         wait_until(has_moved, "the move", pause=0.5)
         wait_until(lambda: self.cluster.databases()[0]["state"] == "online", "the new timeline")
         self.active().lmtp().deliver(address(0), mail.message("hello"))
         self.assertGreater(self.validity(), self.first_validity)
-
-    # Known issue: it can't tell a restart of etcd from a restore that has undone its replacement.
-    @unittest.expectedFailure
-    def test_it_rebuilds_a_copy_though_etcd_has_restarted(self):
-        self.assertTrue(happens(lambda: self.joining.id in self.holders(), 3))

@@ -3,7 +3,8 @@
 //! Who may activate, which log wins, where two logs part and what a claim says are decided by the
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
-//! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage.
+//! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage,
+//! and [`vouching`] is one of the nodes' votes.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
@@ -35,6 +36,7 @@ mod scenario;
 pub mod scenarios;
 mod search;
 mod steps;
+pub mod vouching;
 mod world;
 
 pub use properties::{Promise, Sight};

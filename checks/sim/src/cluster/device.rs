@@ -7,7 +7,7 @@ use candor_disk::{
     Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
     Slowness, Throttle,
 };
-use candor_replica::{FolderId, NodeId, Placement};
+use candor_replica::{FolderId, NodeId, NodeMemory, Placement};
 use candor_store::IoId;
 use rand::RngExt;
 
@@ -29,6 +29,8 @@ pub(super) struct Device {
     /// As the node has saved it, and as it was in that backup.
     pub placement: Placement,
     backed_up_placement: Placement,
+    pub memory: NodeMemory,
+    backed_up_memory: NodeMemory,
     /// Added to every request.
     slowness: Duration,
     throttle: Throttle,
@@ -47,6 +49,8 @@ impl Device {
             backup: MemoryDisk::new(),
             placement: first_placement(),
             backed_up_placement: first_placement(),
+            memory: NodeMemory::default(),
+            backed_up_memory: NodeMemory::default(),
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
@@ -62,6 +66,7 @@ impl Device {
             disk: faulty(self.disk.inner().clone(), random),
             folder: self.folder,
             placement: self.placement.clone(),
+            memory: self.memory.clone(),
             ..Self::new(random)
         }
     }
@@ -212,6 +217,7 @@ impl Cluster {
         let device = &mut self.nodes[node].device;
         device.backup = device.disk.inner().clone();
         device.backed_up_placement = device.placement.clone();
+        device.backed_up_memory = device.memory.clone();
     }
 
     /// Kills the node, and puts its disk back to the last backup.
@@ -220,6 +226,7 @@ impl Cluster {
         self.replace_disk(node, self.nodes[node].device.backup.clone());
         let device = &mut self.nodes[node].device;
         device.placement = device.backed_up_placement.clone();
+        device.memory = device.backed_up_memory.clone();
     }
 
     /// The same, but the present contents become the backup.
@@ -235,6 +242,7 @@ impl Cluster {
         self.totals.hit(Path::EmptyDisk);
         self.replace_disk(node, MemoryDisk::new());
         self.nodes[node].device.placement = first_placement();
+        self.nodes[node].device.memory = NodeMemory::default();
     }
 
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {

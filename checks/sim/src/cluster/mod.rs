@@ -54,6 +54,7 @@ mod sources;
 mod swarm;
 mod timelines;
 mod traps;
+mod vouching;
 mod workload;
 mod world;
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Assignment, History, Input, Move, NodeId, Placement, Watched};
+use candor_replica::{Assignment, History, Input, Move, NodeId, Placement};
 use candor_store::sabotage::Sabotage;
 use candor_store::{PageId, Position};
 use rand::RngExt;
@@ -338,6 +338,7 @@ impl Cluster {
         }
         self.tell_router_of_assignment(node, Duration::ZERO);
         let (record, is_absent) = (self.assignment().clone(), self.process(node).has_no_copy);
+        self.show_record(node, &record);
         if is_absent {
             if self.has_copy_to_run(node) {
                 self.process(node).has_no_copy = false;
@@ -345,8 +346,6 @@ impl Cluster {
             }
             return;
         }
-        let watched = Watched::new(self.coordinator.breaks[node], &record);
-        self.input(node, Input::Watched(watched));
         let (placement, saved) = (record.placement(), &self.nodes[node].device.placement);
         if placement.number >= saved.number && placement != *saved {
             self.nodes[node].device.placement = placement.clone();

@@ -52,7 +52,16 @@ impl Cluster {
             .for_each(|node| self.liars.suspect(node));
     }
 
-    /// As `candor coordinator not-restored` does, with the watch that the node's status showed.
+    /// As `candor coordinator vouch --accept-data-loss` does.
+    pub fn vouch_for_silent_nodes(&mut self) {
+        for &node in self.machines() {
+            if let Some(watch) = self.status(node).and_then(|it| it.unproven_watch) {
+                self.vouch_for_watch(node, watch);
+            }
+        }
+    }
+
+    /// The same for one copy, with the watch that its status showed.
     pub fn vouch_for_watch(&mut self, node: NodeId, watch: u64) {
         // It accepts a new timeline, but no loss.
         (self.logs.timelines).accept(Epoch(u32::MAX), Position(u64::MAX));

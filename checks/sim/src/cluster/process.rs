@@ -7,6 +7,7 @@ use std::time::Duration;
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
 use candor_replica::{Action, Assignment, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
+use candor_replica::{Enrolment, Poll};
 use candor_replica::{
     HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
 };
@@ -35,6 +36,7 @@ pub(super) enum Local {
     HealthTick,
     Health(NodeId, HealthMessage),
     Input(Input),
+    Poll(NodeId, Poll),
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// The answer to the request with that number.
     Coordinator(u64, Option<CoordinatorReply>),
@@ -71,6 +73,7 @@ pub(super) struct Process {
     /// The record that has dismissed its copy, and the end of that copy's log.
     pub dismissal: Option<(Assignment, bool)>,
     pub room: Room,
+    pub enrolment: Enrolment,
     copy: Copy,
     opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
@@ -98,6 +101,7 @@ impl Process {
             has_no_copy: false,
             dismissal: None,
             room: Room::default(),
+            enrolment: Enrolment::default(),
             copy: Copy::Closed,
             opening_retries: OpeningRetries::default(),
             cache: PageCache::new(swarm.cache_bytes),
@@ -190,7 +194,10 @@ impl Cluster {
                 self.patrol(node);
                 self.review_alarm_for_room(node);
                 if self.swarm.moves_copies {
+                    self.enrol(node);
                     self.follow_record(node);
+                } else {
+                    self.watch_among_three(node);
                 }
                 let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent)
                     && !self.process(node).has_no_copy;
@@ -205,6 +212,7 @@ impl Cluster {
             Local::HealthTick => self.tick_health(node),
             Local::Health(from, message) => self.hear_of_health(node, from, message),
             Local::Input(input) => self.input(node, input),
+            Local::Poll(asker, poll) => self.answer_poll(node, asker, &poll),
             Local::Coordinator(number, reply) if number == process.requests => {
                 self.input(node, Input::Coordinator(reply));
             }
@@ -246,6 +254,7 @@ impl Cluster {
                 replica.set_restored(self.was_restored && !Sabotage::BeginRestoredAnew.is_on());
                 let saved = self.nodes[node].device.placement.clone();
                 replica.handle(now, Input::PlacementSaved(saved));
+                replica.handle(now, Input::Voters(self.voters(node)));
                 let shares = self.shares.get(node.0 as usize).cloned();
                 let database = (Database::new(replica).with_stride(self.swarm.stride))
                     .with_shares(shares.unwrap_or_default());
@@ -381,6 +390,7 @@ impl Cluster {
                 self.submit_io(run, Some(id), request);
             }
             Action::Send(to, message) => self.send_message(node, to, message),
+            Action::Poll(to, poll) => self.send_poll(node, to, poll),
             Action::Coordinator(request) => self.ask_coordinator(run, request),
             Action::ChoreDone(_, report) => process.verification = Verification::Done(report),
             Action::Notice(notice) => self.notice(node, &notice),

@@ -229,6 +229,7 @@ impl Cluster {
         for event in [Event::Heartbeat, Event::NoteCommits, Event::ReviewLiars] {
             cluster.after(Duration::ZERO, event);
         }
+        cluster.found_voters();
         (cluster.machines().iter()).for_each(|&node| cluster.start(node));
         cluster
     }

@@ -1,6 +1,6 @@
 //! The coordinator is restored, and the copies that know better are away.
 
-use std::panic::{UnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{UnwindSafe, catch_unwind};
 
 use candor_disk::FileKind;
 use candor_replica::{Move, RepairSettings, RoleName, WaitReason};
@@ -15,13 +15,19 @@ use super::damage::{
 use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
 use super::*;
 
-/// Runs the script, which must fail once a restore goes unnoticed.
-fn needs_the_restore_noticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + Copy + UnwindSafe) {
-    moving(script);
-    assert!(sabotaged(Sabotage::BelieveRestore, script).is_err());
+/// Runs the script with a restore that the nodes notice and with one that they do not. That must fail
+/// without the `defence`.
+fn survives_either_restore(
+    defence: Sabotage,
+    script: impl Fn(&mut Cluster, [NodeId; 3], fn(&mut Cluster)) + Copy + UnwindSafe,
+) {
+    moving(move |it, nodes| script(it, nodes, Cluster::restore_coordinator_visibly));
+    let unseen = move |it: &mut Cluster, nodes| script(it, nodes, Cluster::restore_coordinator);
+    moving(unseen);
+    assert!(sabotaged(defence, unseen).is_err());
 }
 
-fn sabotaged(
+pub(super) fn sabotaged(
     sabotage: Sabotage,
     script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe,
 ) -> std::thread::Result<()> {
@@ -78,22 +84,26 @@ fn a_deposed_active_finishes_no_move_alone_after_a_restore_that_nobody_sees() {
 #[test]
 fn a_lone_active_whose_watch_has_broken_says_so_and_goes_on_with_an_empty_copy() {
     moving(|cluster, [active, one, other]| {
-        cluster.kill(one);
-        cluster.kill(other);
+        // Too few are left to confirm it.
+        [one, other, OTHER_NEW]
+            .into_iter()
+            .for_each(|it| cluster.kill(it));
         cluster.stop_coordinator();
         cluster.reconnect_coordinator();
         cluster.begin_move(one, NEW);
         cluster.run_for(10 * SECOND);
         let waiting = cluster.status(active).unwrap().waiting.unwrap();
-        assert_eq!(waiting.reason, WaitReason::WatchBroke);
+        assert_eq!(waiting.reason, WaitReason::UnconfirmedActive);
         cluster.wipe_disk(other);
-        cluster.start(other);
+        [other, OTHER_NEW]
+            .into_iter()
+            .for_each(|it| cluster.start(it));
         cluster.await_move();
         assert_delivers_within(cluster, active, SECOND);
     });
 }
 
-fn restart_coordinator(cluster: &mut Cluster) {
+pub(super) fn restart_coordinator(cluster: &mut Cluster) {
     cluster.stop_coordinator();
     cluster.reconnect_coordinator();
     cluster.run_for(SECOND);
@@ -103,8 +113,9 @@ fn restart_coordinator(cluster: &mut Cluster) {
 fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
     let start = Cluster::calm_with_spare_nodes_and_operator;
     moving_in(start, |cluster, [active, one, other]| {
-        cluster.kill(one);
-        cluster.kill(other);
+        [one, other, OTHER_NEW]
+            .into_iter()
+            .for_each(|it| cluster.kill(it));
         let [earlier, present] = [(); 2].map(|()| {
             restart_coordinator(cluster);
             cluster.status(active).unwrap().unproven_watch.unwrap()
@@ -116,7 +127,9 @@ fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
         cluster.vouch_for_watch(active, present);
         cluster.await_move();
         assert_delivers_within(cluster, active, SECOND);
-        [one, other].into_iter().for_each(|it| cluster.start(it));
+        [one, other, OTHER_NEW]
+            .into_iter()
+            .for_each(|it| cluster.start(it));
         cluster.run_for(90 * SECOND);
         for node in [active, other, NEW] {
             assert!(cluster.set_aside(node).next().is_none());
@@ -183,7 +196,10 @@ fn an_active_that_loses_both_passives_before_its_first_commit_rebuilds_one() {
     });
 }
 
-fn rebuild_beside_two_absent_copies(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
+pub(super) fn rebuild_beside_two_absent_copies(
+    cluster: &mut Cluster,
+    [active, one, other]: [NodeId; 3],
+) {
     cluster.back_up_coordinator();
     cluster.pause(one);
     cluster.pause(other);
@@ -194,12 +210,16 @@ fn rebuild_beside_two_absent_copies(cluster: &mut Cluster, [active, one, other]:
     assert_delivers_within(cluster, active, SECOND);
 }
 
-fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
+fn fail_over_after_a_lone_rebuild(
+    cluster: &mut Cluster,
+    [active, one, other]: [NodeId; 3],
+    restore: fn(&mut Cluster),
+) {
     rebuild_beside_two_absent_copies(cluster, [active, one, other]);
     let present = [active, NEW, OTHER_NEW];
     present.into_iter().for_each(|node| cluster.kill(node));
     cluster.run_for(SECOND);
-    cluster.restore_coordinator_visibly();
+    restore(cluster);
     cluster.reconnect_coordinator();
     cluster.resume(one);
     cluster.resume(other);
@@ -211,18 +231,10 @@ fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [
 
 #[test]
 fn old_copies_do_not_fail_over_after_a_restore_has_undone_their_rebuild() {
-    needs_the_restore_noticed(fail_over_after_a_lone_rebuild);
+    survives_either_restore(Sabotage::NoNodeVouches, fail_over_after_a_lone_rebuild);
 }
 
-// Known issue, expected to fail: to the old copies, their active died while etcd was out of reach.
-#[test]
-#[should_panic(expected = "forked log")]
-fn old_copies_do_not_fail_over_after_an_unseen_restore_has_undone_their_rebuild() {
-    let outcome = sabotaged(Sabotage::BelieveRestore, fail_over_after_a_lone_rebuild);
-    outcome.unwrap_or_else(|why| resume_unwind(why));
-}
-
-/// What the old copies see here is all that they see in that known issue.
+/// Until a third node answers, they see here all that they see after an unseen restore above.
 #[test]
 fn the_same_copies_fail_over_if_their_active_died_and_the_coordinator_only_restarted() {
     moving(|cluster, [active, one, other]| {
@@ -235,6 +247,8 @@ fn the_same_copies_fail_over_if_their_active_died_and_the_coordinator_only_resta
         restart_coordinator(cluster);
         cluster.resume(one);
         cluster.resume(other);
+        assert_nothing_is_answered(cluster, one);
+        cluster.start(NEW);
         assert_delivers_within(cluster, one, 5 * SECOND);
     });
 }
@@ -259,23 +273,26 @@ fn old_copies_that_have_met_their_active_do_not_fail_over_after_an_unseen_restor
 
 #[test]
 fn a_deposed_active_does_not_go_on_with_an_empty_copy_after_a_restore() {
-    needs_the_restore_noticed(|cluster, [old, one, other]| {
-        cluster.back_up_coordinator();
-        cluster.isolate(old);
-        cluster.cut_off_coordinator(old);
-        assert_delivers_within(cluster, one, 4 * SECOND);
-        cluster.kill(one);
-        cluster.wipe_disk(other);
-        cluster.run_for(SECOND);
-        cluster.restore_coordinator_visibly();
-        cluster.reconnect_coordinator();
-        cluster.heal_network();
-        cluster.start(other);
-        cluster.run_for(5 * SECOND);
-        assert_nothing_is_answered(cluster, old);
-        cluster.start(one);
-        assert_delivers_within(cluster, old, 8 * SECOND);
-    });
+    survives_either_restore(
+        Sabotage::NoNodeVouches,
+        |cluster, [old, one, other], restore| {
+            cluster.back_up_coordinator();
+            cluster.isolate(old);
+            cluster.cut_off_coordinator(old);
+            assert_delivers_within(cluster, one, 4 * SECOND);
+            cluster.kill(one);
+            cluster.wipe_disk(other);
+            cluster.run_for(SECOND);
+            restore(cluster);
+            cluster.reconnect_coordinator();
+            cluster.heal_network();
+            cluster.start(other);
+            cluster.run_for(5 * SECOND);
+            assert_nothing_is_answered(cluster, old);
+            cluster.start(one);
+            assert_delivers_within(cluster, old, 8 * SECOND);
+        },
+    );
 }
 
 #[test]

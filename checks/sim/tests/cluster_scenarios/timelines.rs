@@ -7,7 +7,7 @@ use super::moves::{NEW, OTHER_NEW, move_copy, moving_in};
 use super::*;
 
 /// All other nodes are down.
-fn force_after_a_restore(cluster: &mut Cluster, nodes: [NodeId; 2]) {
+pub(super) fn force_after_a_restore(cluster: &mut Cluster, nodes: [NodeId; 2]) {
     cluster.run_for(SECOND);
     cluster.restore_coordinator_visibly();
     nodes.into_iter().for_each(|node| cluster.start(node));
@@ -38,7 +38,7 @@ fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
 }
 
 /// Returns the copy that the record names though it is missing, and the two that were forced on.
-fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster) -> [NodeId; 3] {
+pub(super) fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster) -> [NodeId; 3] {
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
     let [_, one, other] = nodes;
@@ -143,7 +143,7 @@ fn start_after_a_forgotten_forcing(release: Option<Sabotage>, starts_all: bool) 
     assert!(!cluster.run_until(15 * SECOND, is_back), "they go on");
 }
 
-/// The coordinator is backed up during the wait.
+/// They go on by an operator's wrong word. The coordinator is backed up during the wait that follows.
 fn force_after_left_out_copies_went_on() -> Cluster {
     let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
     let [named, one, other] = force_the_copies_that_were_rebuilt(&mut cluster);
@@ -157,6 +157,8 @@ fn force_after_left_out_copies_went_on() -> Cluster {
         let record = it.assignment();
         !record.doubted && record.serving().is_some() && record.copies.contains(&node)
     };
+    assert!(!cluster.run_until(5 * SECOND, |it| serves(it, NEW)));
+    cluster.vouch_for_silent_nodes();
     assert!(cluster.run_until(15 * SECOND, |it| serves(it, NEW)));
     [one, other]
         .into_iter()
@@ -177,9 +179,7 @@ fn mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order(
     force_after_left_out_copies_went_on();
 }
 
-// Known issue, expected to fail: the backup brings the record's `forked` back.
 #[test]
-#[should_panic(expected = "it waits again")]
 fn a_backup_from_during_that_wait_does_not_bring_it_back() {
     let mut cluster = force_after_left_out_copies_went_on();
     cluster.run_for(10 * SECOND);
@@ -195,16 +195,12 @@ fn copies_that_a_forgotten_forcing_left_out_yield_if_all_start_together() {
     start_after_a_forgotten_forcing(None, true);
 }
 
-// Known issue, expected to fail: neither they nor the coordinator know of the forcing.
 #[test]
-#[should_panic(expected = "they go on")]
 fn copies_that_a_forgotten_forcing_left_out_do_not_go_on_by_themselves() {
     start_after_a_forgotten_forcing(None, false);
 }
 
-// Known issue, expected to fail: only the record tells them that their placement is void.
 #[test]
-#[should_panic(expected = "they go on")]
 fn an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restored_coordinator() {
     start_after_a_forgotten_forcing(Some(Sabotage::KeepPlacementNumber), true);
 }

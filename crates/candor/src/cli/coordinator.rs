@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use candor_admin_api::coordinator::NotRestored;
+use candor_admin_api::coordinator::{Vouch, Vouched};
 use candor_cluster::Coordinator;
 use candor_config::{Config, CoordinatorChoice};
 use candor_process::say;
@@ -23,13 +23,15 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Say that it has not gone back, so that an active whose other copies are gone rebuilds them
+    /// Let the databases go on that wait because too many nodes are lost to vouch for it
     ///
-    /// Such an active waits once its connection to the coordinator has broken. If the coordinator's
-    /// files or machines did go back, this can bring a database online without its latest mail.
-    /// So it goes on as if forced: mail apps download its folders again, and unknown addresses
-    /// wait for `candor database confirm-accounts`.
-    NotRestored {
+    /// If its files or machines did go back to a backup, this can bring a database online without
+    /// mail that only the lost nodes know of. Without --accept-data-loss it only shows what waits.
+    #[command(alias = "not-restored")]
+    Vouch {
+        /// Go on without the nodes that do not answer
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -39,7 +41,10 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         let config = match self {
             Self::Restored { config } => config,
-            Self::NotRestored { target } => return vouch(&target.client()?).await,
+            Self::Vouch {
+                accept_data_loss,
+                target,
+            } => return vouch(&target.client()?, accept_data_loss).await,
         };
         connect(&Config::load(&config)?)?.declare_restore().await?;
         say(format_args!(
@@ -50,17 +55,32 @@ impl Command {
     }
 }
 
-async fn vouch(client: &Client) -> anyhow::Result<()> {
-    let path = ["coordinator", "not-restored"];
-    let answer = client.change(Method::POST, &path, &()).await?;
-    let NotRestored { released, unknown } = answer.json().await?;
-    if released.is_empty() && unknown.is_empty() {
-        say(format_args!("No active that answers was waiting for this."));
+async fn vouch(client: &Client, accept_data_loss: bool) -> anyhow::Result<()> {
+    let (path, request) = (["coordinator", "vouch"], Vouch { accept_data_loss });
+    let answer = client.change(Method::POST, &path, &request).await?;
+    let Vouched {
+        silent,
+        waiting,
+        released,
+        unknown,
+    } = answer.json().await?;
+    if waiting.is_empty() {
+        say(format_args!("No copy that answers was waiting for this."));
+        return Ok(());
     }
+    ensure!(
+        accept_data_loss,
+        "databases {:?} wait for nodes {:?}. Start those if you can. If the coordinator has gone back \
+         to a backup, they may have mail that no other node knows of. To go on without it, repeat \
+         this with --accept-data-loss. Nothing was changed",
+        Vec::from_iter(waiting.iter().map(|id| id.0)),
+        Vec::from_iter(silent.iter().map(|node| node.0)),
+    );
     for id in released {
         say(format_args!(
-            "Database {id} may be rebuilt from its active. Its folders then get new UIDVALIDITYs, \
-             and unknown addresses wait until you run `candor database confirm-accounts {id}`."
+            "Database {id} may be rebuilt or activated. If its active cannot show that it was never \
+             replaced, its folders get new UIDVALIDITYs, and unknown addresses wait until you run \
+             `candor database confirm-accounts {id}`."
         ));
     }
     let unknown = Vec::from_iter(unknown.iter().map(|id| id.0));

@@ -55,6 +55,10 @@ pub struct Assignment {
     /// Copies that a forcing left out have taken mail since a restore. Only an operator can choose.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub forked: bool,
+    /// The active will not let a majority of the nodes confirm it, so a failover needs no quorum
+    /// while the coordinator has not gone back. It is set while the others that are up are too few.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waives_votes: bool,
     /// Changes with each restore of the coordinator that is noticed. See [`Self::as_of`].
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u64,
@@ -99,6 +103,7 @@ impl Assignment {
             preferred: None,
             doubted: false,
             forked: false,
+            waives_votes: false,
             generation: 0,
             moving: None,
             move_begun_in: 0,

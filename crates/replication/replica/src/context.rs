@@ -20,6 +20,7 @@ use crate::joining::Verification;
 use crate::repair::{Cases, Pacer};
 use crate::space::Footprint;
 use crate::standing::Standing;
+use crate::vouch::Quorum;
 use crate::{
     Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, NotedCommit, Notice, Placement,
     Room, SpaceGauge, Suspicion,
@@ -52,6 +53,7 @@ pub(crate) struct Context {
     pub has_set_aside: bool,
     pub store: Store,
     pub coordinator: Coordinator,
+    pub quorum: Quorum,
     pub pacer: Pacer,
     pub space: SpaceGauge,
     pub health: Health,
@@ -144,6 +146,7 @@ impl Context {
             dismissals: Dismissals::default(),
             store,
             coordinator: Coordinator::default(),
+            quorum: Quorum::default(),
             now: Duration::ZERO,
             up: BTreeSet::new(),
             actions: VecDeque::new(),
@@ -351,6 +354,7 @@ impl Context {
             told_commit: self.told_commit,
             timeline: store.timeline(),
             placement: self.placement.clone(),
+            voters: self.quorum.voters.clone(),
         }
     }
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use candor_store::sabotage::Sabotage;
 
+use crate::active::FINISH_PROBE_LIFETIME;
 use crate::context::Context;
-use crate::{History, Message, NodeId};
+use crate::{History, Message, NodeId, Placement};
 
 /// Each side repeats itself at every patrol, so anything older no longer holds.
 const WORD_LIFETIME: Duration = Duration::from_secs(2);
@@ -17,6 +18,10 @@ const WORD_LIFETIME: Duration = Duration::from_secs(2);
 pub(crate) struct Dismissals {
     /// If this copy is dismissed: the placement's number, and the ticket under which it asks.
     ticket: Option<(u64, u64)>,
+    /// When it drew that ticket.
+    since: Duration,
+    /// It has saved that it is about to replace a copy, and not that it has.
+    was_closing: bool,
     /// When each copy last answered that ticket.
     whole: BTreeMap<NodeId, Duration>,
     /// When each dismissed copy last offered its pages to this one.
@@ -26,6 +31,14 @@ pub(crate) struct Dismissals {
 impl Context {
     pub fn is_dismissed(&self) -> bool {
         (self.coordinator.known.as_ref()).is_some_and(|it| it.dismisses(self.me, &self.placement))
+    }
+
+    pub fn note_saved_placement(&mut self, placement: &Placement) {
+        self.recall_placement(placement);
+        self.saved_placement = placement.number;
+        if placement.has_voter(self.me) {
+            self.dismissals.was_closing = !placement.copies.contains(&self.me);
+        }
     }
 
     /// The node's regular call.
@@ -44,6 +57,7 @@ impl Context {
             Some((of, ticket)) if of == number => ticket,
             _ => {
                 self.dismissals.whole.clear();
+                self.dismissals.since = self.now;
                 self.nonce.wrapping_add(self.next_id())
             }
         };
@@ -88,7 +102,10 @@ impl Context {
             .iter()
             .filter_map(|it| self.dismissals.whole.get(it));
         let whole = said.filter(|&&at| self.since(at) < WORD_LIFETIME).count();
-        number == known.placement_number && whole >= 2
+        // A paused active may still hold this copy's echo, and finish a cancelled move on it.
+        let is_echo_void = !self.dismissals.was_closing
+            || self.since(self.dismissals.since) >= FINISH_PROBE_LIFETIME;
+        number == known.placement_number && whole >= 2 && is_echo_void
     }
 
     /// No page is read after a restart until the fate of the log's tail is known, and nobody

@@ -10,7 +10,8 @@ use candor_store::{
 
 use crate::{
     Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
-    KeptLogAlarm, Message, Move, MoveOrder, NodeId, NotRestored, Placement, Watched,
+    KeptLogAlarm, Message, Move, MoveOrder, NodeId, NotRestored, Placement, Poll, Vote, Voters,
+    Watched,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -39,6 +40,10 @@ pub enum Input {
     },
     Watched(Watched),
     NotRestored(NotRestored),
+    /// As the node knows them. A new replica must get this before it hears from the coordinator.
+    Voters(Voters),
+    /// A node's answer to an `Action::Poll`.
+    Vote(NodeId, Vote),
     /// The coordinator is in reach again, and may hold anything or nothing.
     CoordinatorBack,
     /// Hands the database over to another copy, which becomes the preferred one. Only the active
@@ -85,6 +90,8 @@ pub enum Action {
     Io(IoId, Request),
     Send(NodeId, Message),
     Coordinator(CoordinatorRequest),
+    /// For that node's [`crate::NodeMemory`]. It may be this node, and the poll may be lost.
+    Poll(NodeId, Poll),
     /// These versions of pages. It must get an `Input::Archived` within a few seconds.
     FetchArchived(ReadId, Vec<(PageId, Lsn)>),
     /// It must get an `Input::SetAside`.

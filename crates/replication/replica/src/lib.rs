@@ -29,14 +29,15 @@ mod space;
 mod standing;
 mod status;
 mod succession;
+mod vouch;
 
 /// The decisions of a failover, as pure functions, so that a model checker can search with them.
 pub mod decisions {
     pub use crate::failover::{Heard, Permit, claim, judge, outdates, outranks};
     pub use crate::standing::{Standing, common_end};
+    pub use crate::vouch::{Tally, judge_with_votes};
 }
 
-pub use active::{NotRestored, Watched};
 pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
@@ -55,3 +56,4 @@ pub use repair::{
 pub use replica::Replica;
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
+pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, Voters, Watched};

@@ -90,6 +90,7 @@ impl Replica {
                 }
                 self.repair.patrol.patrol(cx);
                 self.patrol_moves();
+                self.role.repeat_poll(&mut self.cx);
                 self.heed_health();
             }
             Input::HealthChanged => self.heed_health(),
@@ -104,6 +105,7 @@ impl Replica {
                 if cx.up.remove(&node) && cx.peers().contains(&node) {
                     self.repair.retention.copy_went(cx);
                 }
+                cx.quorum.forget(node);
                 self.role.peer_changed(cx, node);
             }
             Input::Coordinator(reply) => {
@@ -112,11 +114,9 @@ impl Replica {
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
             Input::Watched(record) => cx.coordinator.watched = Some(record),
-            Input::NotRestored(word) => {
-                if let Role::Active(active) = &mut self.role {
-                    active.vouch_for_watch(word);
-                }
-            }
+            Input::NotRestored(word) => cx.take_operators_word(word),
+            Input::Voters(voters) => cx.quorum.voters.merge(&voters),
+            Input::Vote(node, vote) => cx.take_vote(node, vote),
             Input::CoordinatorBack => {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
@@ -137,10 +137,7 @@ impl Replica {
                 }
             }
             Input::Dismiss => cx.store.stop_as_moved(),
-            Input::PlacementSaved(placement) => {
-                cx.recall_placement(&placement);
-                cx.saved_placement = placement.number;
-            }
+            Input::PlacementSaved(placement) => cx.note_saved_placement(&placement),
             Input::StepDown => self.role.step_down(cx),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
@@ -198,6 +195,7 @@ impl Replica {
         }
         let cx = &mut self.cx;
         cx.note_footprint();
+        self.role.poll_nodes(cx);
         self.role.advance(cx);
         self.chores.advance(cx, &mut self.repair);
         let request = cx.coordinator.next_request(cx.now);
@@ -423,7 +421,7 @@ impl Replica {
             disk_lies: cx.disk_lies,
             pages_pending: store.pending().union_len(store.rejected()),
             waiting: None,
-            unproven_watch: None,
+            unproven_watch: self.role.unproven_watch(cx),
             loss: self.role.loss(cx).map(Box::new),
             diverged: Vec::new(),
             disk_trouble: cx.disk_trouble(),
@@ -444,7 +442,6 @@ impl Replica {
                 if active.is_serving(cx) || active.is_abandoned(cx) {
                     (status.role, status.caught_up) = (RoleName::Active, true);
                     status.waiting = active.waiting(cx);
-                    status.unproven_watch = active.unproven_watch(cx);
                 }
                 status.passives = active.passives(cx);
                 status.diverged = active.diverged();

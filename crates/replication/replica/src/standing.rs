@@ -2,7 +2,7 @@ use candor_store::{Epoch, EpochId, Position, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_waits::DiskWait;
-use crate::{FolderId, InstanceId, NotedCommit, Placement};
+use crate::{FolderId, InstanceId, NotedCommit, Placement, Voters};
 
 /// What a copy says of itself, from memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +39,7 @@ pub struct Standing {
     pub timeline: Epoch,
     /// The latest that it knows of.
     pub placement: Placement,
+    pub voters: Voters,
 }
 
 impl Standing {

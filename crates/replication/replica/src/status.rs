@@ -48,7 +48,7 @@ pub struct CopyStatus {
     pub disk_lies: bool,
     /// Set while the database takes no mail, if this copy knows why.
     pub waiting: Option<Waiting>,
-    /// Set while a lone active rebuilds no copy, since its watch on the coordinator has begun anew.
+    /// Its watch on the coordinator, while it waits for nodes that an operator can answer for.
     pub unproven_watch: Option<u64>,
     /// Set while it waits, unless for the coordinator.
     pub loss: Option<Box<Loss>>,

@@ -1,48 +1,73 @@
-//! An operator's word that the coordinator has not gone back, which a lone active cannot know.
+//! An operator's word for the nodes that are gone, where too few are left to vouch for the coordinator.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::State;
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Shared;
+use super::error::parse_body;
 use super::status::Survey;
+use super::{ApiError, Shared};
 
 const TELL_TIMEOUT: Duration = Duration::from_secs(5);
 const TELL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-pub struct NotRestored {
-    /// The databases whose lone actives may now rebuild.
+#[serde(deny_unknown_fields)]
+pub struct Vouch {
+    /// Without it, nothing is changed.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Vouched {
+    /// The nodes that do not answer, and that the word stands in for.
+    pub silent: Vec<NodeId>,
+    /// The databases that waited for their votes.
+    pub waiting: Vec<DatabaseId>,
+    /// Those that may now go on.
     pub released: Vec<DatabaseId>,
-    /// Those whose actives have not been seen to take the word.
+    /// Those whose copies have not been seen to take the word.
     pub unknown: Vec<DatabaseId>,
 }
 
 /// It holds only for the watches that are open now, so a restore afterwards is not excused.
-pub(super) async fn not_restored(State(admin): Shared) -> Json<NotRestored> {
+pub(super) async fn vouch(State(admin): Shared, body: Bytes) -> Result<Json<Vouched>, ApiError> {
+    let Vouch { accept_data_loss } = parse_body(&body)?;
     let (host, started) = (admin.host(), Instant::now());
-    let (mut untold, mut released) = (held_up(host).await, Vec::new());
-    while !untold.is_empty() && started.elapsed() < TELL_TIMEOUT {
+    let mut untold = held_up(host).await;
+    let databases = |copies: &[HeldUp]| BTreeSet::from_iter(copies.iter().map(|it| it.0));
+    let waiting = databases(&untold);
+    while accept_data_loss && !untold.is_empty() && started.elapsed() < TELL_TIMEOUT {
         (untold.iter()).for_each(|&(id, node, watch)| host.vouch_for_watch(node, id, watch));
         tokio::time::sleep(TELL_EVERY).await;
-        let survey = Survey::take(host, &host.nodes()).await;
-        let is_free = |id| (survey.leader(id)).is_some_and(|it| it.1.unproven_watch.is_none());
-        released.extend(untold.extract_if(.., |it| is_free(it.0)).map(|it| it.0));
+        let still = held_up(host).await;
+        untold.retain(|&(id, node, _)| still.iter().any(|it| (it.0, it.1) == (id, node)));
     }
-    let unknown = untold.iter().map(|it| it.0).collect();
-    Json(NotRestored { released, unknown })
+    let unknown = databases(&untold);
+    Ok(Json(Vouched {
+        silent: (host.nodes().iter().copied().filter(|&it| !host.is_up(it))).collect(),
+        released: waiting.difference(&unknown).copied().collect(),
+        unknown: unknown.into_iter().filter(|_| accept_data_loss).collect(),
+        waiting: waiting.into_iter().collect(),
+    }))
 }
 
-async fn held_up(host: &Host) -> Vec<(DatabaseId, NodeId, u64)> {
+/// A copy that waits for votes, and its watch.
+type HeldUp = (DatabaseId, NodeId, u64);
+
+async fn held_up(host: &Host) -> Vec<HeldUp> {
     let survey = Survey::take(host, &host.nodes()).await;
     let of = |id| {
-        let (node, active) = survey.leader(id)?;
-        Some((id, node, active.unproven_watch?))
+        let copies = survey.open_copies(id);
+        copies.filter_map(move |(node, copy)| Some((id, node, copy.unproven_watch?)))
     };
-    host.layout().database_ids().filter_map(of).collect()
+    host.layout().database_ids().flat_map(of).collect()
 }

@@ -78,10 +78,8 @@ impl Admin {
             .route("/v1/archive/resume", post(archive::resume))
             .route("/v1/archive/flush", post(archive::flush))
             .route("/v1/databases/{id}/archive/verify", post(archive::verify))
-            .route(
-                "/v1/coordinator/not-restored",
-                post(coordinator::not_restored),
-            )
+            .route("/v1/coordinator/not-restored", post(coordinator::vouch))
+            .route("/v1/coordinator/vouch", post(coordinator::vouch))
             .route("/v1/accounts-in-doubt", get(doubt::list))
             .route("/v1/databases/{id}/confirm-accounts", post(doubt::confirm))
             .route(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_replica::{Input, NotedCommit, PATROL, Watched};
+use candor_replica::{Input, NotedCommit, PATROL, Seen, Watched};
 
 use crate::Host;
 use crate::copy::Work;
@@ -14,6 +14,7 @@ pub(crate) async fn watch_assignments(host: Host) {
     let mut assignments = host.0.coordinator.watch();
     while let Some((database, assignment, breaks)) = assignments.recv().await {
         let (version, watched) = (assignment.version, Watched::new(breaks, &assignment));
+        host.0.memory.note(database, &Seen::of(&assignment));
         let is_host = assignment.hosts().any(|node| node == host.me());
         if let Some(route) = host.0.routes.get(database.0 as usize) {
             route.update(|route| route.assigned(assignment));

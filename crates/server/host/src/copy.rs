@@ -345,6 +345,7 @@ impl HostedCopy {
             }
             // Under the lock, so that messages leave in the order in which they were made.
             Action::Send(node, message) => drop(host.send(node, Frame::Replica(self.id, message))),
+            Action::Poll(node, poll) => host.send_poll(node, self.id, poll),
             Action::Coordinator(request) => {
                 let (copy, to) = handles();
                 let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;

@@ -38,7 +38,7 @@ use crate::push::Debts;
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, health, members, moving, push, space};
+use crate::{background, forcing, health, members, moving, push, space, vouching};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -117,6 +117,7 @@ pub(crate) struct Shared {
     pub roster: Roster,
     pub copies: Copies,
     pub placements: Placements,
+    pub memory: vouching::Memory,
     /// One for each database of the cluster, by number.
     pub routes: Vec<SharedRoute>,
     pub questions: OpenQuestions,
@@ -175,6 +176,7 @@ impl Host {
             coordinator,
             roster: settings.roster,
             copies: Copies::new(&layout),
+            memory: Default::default(),
             placements: Placements::new(&settings.data_folder),
             routes: layout
                 .database_ids()
@@ -196,6 +198,8 @@ impl Host {
             }
         }
         host.0.links.start(peer_listener, Arc::new(host.clone()));
+        tokio::spawn(vouching::keep_saving(host.clone(), settings.data_folder));
+        tokio::spawn(vouching::enrol(host.clone()));
         tokio::spawn(moving::find_moved_copies(host.clone()));
         tokio::spawn(host.0.coordinator.clone().keep_up());
         tokio::spawn(background::recheck_coordinator(host.clone()));

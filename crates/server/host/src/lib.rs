@@ -28,6 +28,7 @@ mod router;
 mod set_aside;
 mod space;
 mod stepping_down;
+mod vouching;
 mod wire;
 
 pub use admission::{LoadReport, Pass};

@@ -18,6 +18,7 @@ const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
+    host.0.memory.await_loaded().await;
     loop {
         let folder = identify_folder(&host, &copy).await;
         let mut saved = match host.placement_to_run(copy.id).await {
@@ -48,8 +49,11 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 // So that its very first report says whether the disk keeps lying.
                 replica.handle(host.now().monotonic, Input::Patrol);
+                replica.handle(host.now().monotonic, Input::Voters(host.voters()));
                 let database = Database::new(replica).with_shares(host.0.shares.clone());
                 copy.open(&host, database);
+                // They may have changed while it had no way to hear of that.
+                copy.drive(&host, [Work::Input(Input::Voters(host.voters()))]);
                 serve(&host, &copy, &mut saved).await;
                 retry = FIRST_RETRY;
             }

@@ -78,6 +78,7 @@ impl Host {
     /// Ends its link, and refuses it another, for good.
     pub fn remove_node(&self, node: NodeId) {
         self.0.roster.note_removal(node);
+        self.0.memory.changed.notify_one();
         if node != self.me() && self.nodes().contains(&node) {
             self.change_nodes(|nodes| nodes.retain(|&it| it != node));
         }
@@ -91,6 +92,7 @@ impl Host {
         nodes.dedup();
         *shared = nodes.into();
         drop(shared);
+        self.0.memory.changed.notify_one();
         (self.0.health).start(self.me(), &self.nodes(), self.now().monotonic);
     }
 }

@@ -180,6 +180,7 @@ impl Host {
             Question::Reach(nodes) => self.answer_about_reach(nodes, asker),
             Question::Members => self.respond(asker, Response::Members(self.known_nodes())),
             Question::Time => self.respond(asker, Response::Time(UnixMs::now())),
+            Question::Memory { enrol } => self.tell_memory(enrol, asker),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();
@@ -251,6 +252,13 @@ impl LinkHandler for Host {
                 }
                 Ok(Frame::NotRestored(database, word)) => {
                     Some((database, Work::Input(Input::NotRestored(word))))
+                }
+                Ok(Frame::Poll(database, poll)) => {
+                    self.take_poll(node, database, poll);
+                    None
+                }
+                Ok(Frame::Vote(database, vote)) => {
+                    Some((database, Work::Input(Input::Vote(node, vote))))
                 }
                 Ok(Frame::Ask(id, question)) => {
                     self.sort(question, frame.len(), Asker::Peer(node, id))

@@ -9,8 +9,8 @@ use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{
-    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, NotRestored,
-    Witness,
+    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, NodeMemory,
+    NotRestored, Poll, Vote, Witness,
 };
 use candor_store::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub(crate) enum Frame {
     Prefer(DatabaseId, NodeId),
     Move(DatabaseId, MoveOrder),
     NotRestored(DatabaseId, NotRestored),
+    Poll(DatabaseId, Poll),
+    Vote(DatabaseId, Vote),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +69,10 @@ pub(crate) enum Question {
     Reach(Vec<NodeId>),
     Echo,
     Members,
+    /// With the node to add to the voters first.
+    Memory {
+        enrol: Option<NodeId>,
+    },
     /// By the node's own wall clock.
     Time,
 }
@@ -89,6 +95,7 @@ pub(crate) enum Response {
     Reach(Reach),
     Echo,
     Members(KnownNodes),
+    Memory(NodeMemory),
     Time(UnixMs),
 }
 
@@ -96,7 +103,7 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
-            Self::Replica(..) | Self::Health(_) => Lane::Log,
+            Self::Replica(..) | Self::Health(_) | Self::Poll(..) | Self::Vote(..) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
             _ => Lane::Calls,

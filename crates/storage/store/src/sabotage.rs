@@ -87,6 +87,8 @@ pub enum Sabotage {
     BelieveRestore,
     /// An active moves copies alone, though its watch on the coordinator has broken.
     IgnoreBrokenWatch,
+    /// No copy asks the other nodes what they remember of the coordinator's record.
+    NoNodeVouches,
     /// A move finishes as soon as its new copy is trusted.
     FinishMoveUnverified,
     /// A copy is deleted on any record that lacks it, even one from a backup.

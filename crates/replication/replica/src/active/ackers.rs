@@ -14,6 +14,7 @@ use std::time::Duration;
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position};
 
+use super::watch::Newcomers;
 use super::{Active, Feed};
 use crate::context::Context;
 use crate::invariant::invariant;
@@ -33,6 +34,7 @@ pub(super) struct Ackers {
     dropped: BTreeSet<NodeId>,
     /// The older record that the coordinator has shown, and the proof asked for since.
     rollback: Option<(Assignment, Proof)>,
+    pub newcomers: Option<Newcomers>,
 }
 
 impl Ackers {
@@ -95,7 +97,8 @@ impl Active {
             invariant!(
                 cx,
                 proposal.version > self.assignment.version
-                    && (proposal.epoch == self.epoch() || self.not_restored.is_some()),
+                    && (proposal.epoch == self.epoch()
+                        || proposal.epoch.starts_timeline(self.epoch())),
                 "an active proposes only a successor of its record"
             );
             invariant!(
@@ -130,6 +133,10 @@ impl Active {
                 && assignment.names(node, instance)
         });
         self.ackers.rollback = None;
+        self.note_newcomer(cx, &assignment);
+        if self.assignment.waives_votes && !assignment.waives_votes {
+            self.waiver_ended = Some(self.request_proof());
+        }
         self.follow_placement(cx, &assignment);
         self.assignment = assignment;
     }
@@ -137,14 +144,17 @@ impl Active {
     pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
         // A restore may hide that a move did finish, and that the new copies have gone on.
         let is_in_doubt = self.is_in_doubt(cx);
-        let (listed, marks) = (&self.assignment.ackers, &mut self.ackers.marks);
+        self.admit_newcomers(cx);
+        let (newcomers, marks) = (self.ackers.newcomers.as_ref(), &mut self.ackers.marks);
+        let is_admitted = |node: &&NodeId| newcomers.is_none_or(|it| !it.nodes.contains(node));
+        let listed = self.assignment.ackers.iter().filter(is_admitted);
         // The leaving copy's next mark must come after the answer to a swap that finishes a move.
         let is_finishing =
             (cx.coordinator.proposal()).is_some_and(|it| it.copies != self.assignment.copies);
         if self.assignment.serving().is_some()
             && !is_finishing
             && !is_in_doubt
-            && listed.len() > marks.len()
+            && listed.clone().any(|node| !marks.contains_key(node))
             && cx.store.mark(self.assignment.version, cx.nonce).is_ok()
         {
             for &node in listed {
@@ -170,8 +180,11 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
+        if let Some(claim) = self.timeline_for_newcomer(cx) {
+            return cx.coordinator.propose(claim);
+        }
         let Some(mut ackers) = self.wanted_ackers(cx) else {
-            return match self.next_move_step(cx) {
+            return match (self.next_waiver(cx)).or_else(|| self.next_move_step(cx)) {
                 Some(next) => cx.coordinator.propose(next),
                 None => self.record_preference(cx),
             };
@@ -299,7 +312,8 @@ impl Active {
             holding(cx.store.committed()).any(|(node, _)| listed.contains(node) && keeps_up(node));
         let is_settling_in = cx.since(self.began) < super::SETTLING_IN;
         let may_stay = |node: &NodeId| keeps_up(node) || (is_settling_in && cx.up.contains(node));
-        (has_all && !listed.iter().all(may_stay))
+        // Nobody is dropped in favour of a newcomer: a later activation would not wait for it.
+        (has_all && self.ackers.newcomers.is_none() && !listed.iter().all(may_stay))
             .then(|| listed.iter().copied().filter(may_stay).collect())
     }
 }

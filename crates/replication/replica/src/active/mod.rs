@@ -24,9 +24,9 @@ use diverged::Divergence;
 pub(crate) use feed::WINDOW_BYTES;
 use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
+pub(crate) use moving::FINISH_PROBE_LIFETIME;
 use moving::Mover;
 use watch::WatchProbe;
-pub use watch::{NotRestored, Watched};
 
 use crate::context::Context;
 use crate::failover::outranks;
@@ -55,7 +55,8 @@ pub(crate) struct Active {
     divergences: BTreeMap<NodeId, Divergence>,
     mover: Mover,
     watch_probe: WatchProbe,
-    not_restored: Option<NotRestored>,
+    /// Asked for when it last took back [`Assignment::waives_votes`].
+    waiver_ended: Option<Proof>,
     lag: LagClock,
     dispatch: Dispatch,
     /// When something that is held back may have to leave.
@@ -92,7 +93,7 @@ impl Active {
             divergences: BTreeMap::new(),
             mover: Mover::default(),
             watch_probe: None,
-            not_restored: None,
+            waiver_ended: None,
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
             alarm: None,

@@ -15,7 +15,6 @@ use candor_store::sabotage::Sabotage;
 
 use super::{Active, Feed, HAND_OVER_EVERY};
 use crate::context::Context;
-use crate::failover::claim_timeline;
 use crate::message::Ack;
 use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Placement, Proof};
 
@@ -24,8 +23,8 @@ use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Placement, Pro
 const ABSENT_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time enough for another acker to draw level, and short in case the move does not finish.
 const SUSPEND_LEAVING_ACKER_FOR: Duration = Duration::from_secs(1);
-/// Less than it takes to fail over, cancel the move, remove the new copy and restore the coordinator.
-const FINISH_PROBE_LIFETIME: Duration = Duration::from_secs(2);
+/// The new copy of a move that is cancelled while it closes keeps its files for at least this long.
+pub(crate) const FINISH_PROBE_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Mover {
@@ -36,6 +35,8 @@ pub(super) struct Mover {
     reopening: Option<(Proof, u64)>,
     /// The probe that the joining copy must echo before the move finishes, and when it was sent.
     finishing: Option<(Proof, Duration)>,
+    /// The record's version when a quorum had saved that the move is closing.
+    voted_in: Option<u64>,
     /// This active has proposed the swap that finishes the closing move.
     pub has_tried_to_finish: bool,
     /// A number beyond a placement that a restore has undone, and the probe that was sent since.
@@ -65,6 +66,7 @@ impl Active {
         if next.placement_number != self.assignment.placement_number {
             (self.mover.closing_since, self.mover.reopening) = (None, None);
             (self.mover.outnumbering, self.mover.has_tried_to_finish) = (None, false);
+            self.mover.voted_in = None;
         }
         let is_fed = |node: &NodeId| next.hosts().any(|host| host == *node);
         self.feeds.retain(|node, _| is_fed(node));
@@ -135,8 +137,19 @@ impl Active {
             return self.reopen(cx, is_overdue);
         }
         let may_finish = self.may_finish(cx, closing, is_overdue, version);
+        // Votes that came after the watch had ended may have missed a failover. So it must show a
+        // write that was made after them.
+        let is_alone = !(self.copy_feeds()).any(|(_, feed)| self.has_saved_placement(feed));
+        if may_finish && is_alone && !self.tally(cx, version).majority_confirms(self.epoch()) {
+            let voted_in = *self.mover.voted_in.get_or_insert(self.assignment.version);
+            if voted_in == self.assignment.version {
+                return Some(self.assignment.successor());
+            } else if !self.may_move_alone(cx, voted_in.saturating_add(1)) {
+                return None;
+            }
+        }
         match may_finish && self.has_just_heard(cx, closing.joining) {
-            true => self.finish(cx, closing),
+            true => self.finish(cx, closing, version),
             false => None,
         }
     }
@@ -212,7 +225,7 @@ impl Active {
 
     fn close(&mut self, cx: &mut Context, moving: Move) -> Option<Assignment> {
         let is_alone = !self.copy_feeds().any(|(_, feed)| feed.keeps_up(cx));
-        if !self.is_fit_to_join(cx, moving.joining) || (is_alone && !self.has_watched(cx, 0)) {
+        if !self.is_fit_to_join(cx, moving.joining) || (is_alone && !self.may_move_alone(cx, 0)) {
             return None;
         }
         if moving.leaving == cx.me {
@@ -236,10 +249,14 @@ impl Active {
         }
     }
 
+    fn has_saved_placement(&self, feed: &Feed) -> bool {
+        (feed.ack).is_some_and(|ack| ack.placement >= self.assignment.placement_number)
+    }
+
     /// Whether the new copy is fit, and enough copies would remember the move after a restore.
     fn may_finish(&self, cx: &Context, closing: Move, is_overdue: bool, version: u64) -> bool {
         let number = self.assignment.placement_number;
-        let has_saved = |feed: &Feed| feed.ack.is_some_and(|ack| ack.placement >= number);
+        let has_saved = |feed: &Feed| self.has_saved_placement(feed);
         let is_excused = |feed: &Feed| is_overdue && !feed.keeps_up(cx);
         let mut staying = (self.copy_feeds()).filter(|(node, _)| **node != closing.leaving);
         // If a staying copy is absent, the leaving one must remember in its stead, if it can.
@@ -249,14 +266,14 @@ impl Active {
         // An acker that answers will commit more, and the new copy then reads its pages again.
         let joining = self.feeds[&closing.joining].ack;
         is_remembered
-            && (!is_alone || self.has_watched(cx, version))
+            && (!is_alone || self.may_move_alone(cx, version))
             && (is_overdue || joining.is_some_and(|ack| !ack.is_verified_short))
             && cx.saved_placement >= number
             && has_saved(&self.feeds[&closing.joining])
             && self.is_fit_to_join(cx, closing.joining)
     }
 
-    fn finish(&mut self, cx: &Context, closing: Move) -> Option<Assignment> {
+    fn finish(&mut self, cx: &Context, closing: Move, version: u64) -> Option<Assignment> {
         let mut next = self.assignment.successor();
         // A trial write, as before any removal of an acker.
         if !cx.coordinator.is_writable(cx.now) {
@@ -285,10 +302,7 @@ impl Active {
         self.ackers.forget_mark(closing.leaving);
         self.mover.has_tried_to_finish = true;
         // Claimed in the same swap, so that the new copy never counts in the old timeline.
-        match self.word_relied_on() {
-            Some(word) => claim_timeline(next, word.unix_seconds),
-            None => Some(next),
-        }
+        self.on_operators_word(cx, version, next)
     }
 
     /// The move may have finished, and a restored coordinator have forgotten that. Then the new
@@ -316,7 +330,7 @@ impl Active {
         if obeying < 2 && are_absent && self.assignment.version == version {
             return Some(next);
         }
-        (obeying >= 2 || (are_absent && self.has_watched(cx, version.saturating_add(1)))).then(
+        (obeying >= 2 || (are_absent && self.may_move_alone(cx, version.saturating_add(1)))).then(
             || {
                 next.reopen_move();
                 next

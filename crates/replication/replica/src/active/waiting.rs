@@ -7,8 +7,12 @@ use crate::standing::Standing;
 use crate::{NodeId, WaitReason, Waiting};
 
 impl Active {
+    pub(super) fn is_alone(&self, cx: &Context) -> bool {
+        self.is_published() && self.ackers.counted(&self.feeds, cx).next().is_none()
+    }
+
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
-        if !self.is_published() || self.ackers.counted(&self.feeds, cx).next().is_some() {
+        if !self.is_alone(cx) {
             return None;
         }
         let is_in_doubt = self.is_in_doubt(cx);
@@ -17,10 +21,11 @@ impl Active {
             false => self.assignment.copies.contains(node),
         };
         let is_moving = self.assignment.moving.or(self.assignment.closing).is_some();
+        let has_new_copy = is_moving || self.ackers.newcomers.is_some();
         Some(Waiting {
             reason: match is_in_doubt {
                 true => WaitReason::CoordinatorRestored,
-                false if is_moving && !self.has_watched(cx, 0) => WaitReason::WatchBroke,
+                false if has_new_copy && self.lacks_votes(cx) => WaitReason::UnconfirmedActive,
                 false => WaitReason::NoSecondCopy,
             },
             nodes: self.feeds.keys().copied().filter(is_awaited).collect(),

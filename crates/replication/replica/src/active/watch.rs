@@ -1,48 +1,32 @@
-//! What lets an active take a step of a move when no other old copy answers.
+//! What lets an active go on with new copies, when no old one answers for it.
 //!
 //! A swap that succeeds shows that nobody has replaced this copy, unless the coordinator's files
-//! have gone back unseen. That would end every watch. So the step needs one watch that was open
-//! when an acker last echoed a probe, and has shown this copy's own record since.
+//! have gone back unseen. Either of two things rules that out:
 //!
-//! A restart of the coordinator ends every watch too. Only an operator knows which of the two it was,
-//! and may be wrong. So a move that finishes on that word alone begins a new timeline.
+//! - A majority of the nodes has seen no later claim, and was asked after the swap.
+//! - One watch was open when an acker last echoed a probe, and has shown this copy's record since.
+//!   Going back would have ended it.
+//!
+//! An operator's word can stand in for both, but may be wrong. So it begins a new timeline.
 
-use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
-use serde::{Deserialize, Serialize};
 
-use super::Active;
+use super::{Active, Feed};
 use crate::context::Context;
-use crate::{Assignment, Proof};
-
-/// A record that the node's watch on the coordinator has shown. They come in order.
-#[derive(Clone, Copy, Debug)]
-pub struct Watched {
-    /// Changes whenever the watch begins anew.
-    watch: u64,
-    epoch: Epoch,
-    version: u64,
-}
-
-impl Watched {
-    pub fn new(watch: u64, record: &Assignment) -> Self {
-        Self {
-            watch,
-            epoch: record.epoch,
-            version: record.version,
-        }
-    }
-}
+use crate::failover::claim_timeline;
+use crate::vouch::Tally;
+use crate::{Assignment, NodeId, Proof, Watched};
 
 /// The present watch, and the probe that was sent after it had begun, while that is still needed.
 pub(super) type WatchProbe = Option<(u64, Option<Proof>)>;
 
-/// An operator says that the coordinator had not gone back when this watch began.
-/// See [`crate::CopyStatus::unproven_watch`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct NotRestored {
-    pub watch: u64,
-    pub unix_seconds: u64,
+/// Ackers that may have forgotten a later epoch. They get no mark until the active is confirmed.
+pub(super) struct Newcomers {
+    pub nodes: Vec<NodeId>,
+    /// Of the record that named the last of them.
+    version: u64,
+    /// Asked for after that.
+    proof: Proof,
 }
 
 impl Active {
@@ -61,33 +45,129 @@ impl Active {
         }
     }
 
-    /// The present watch, if this active has no acker and may have been replaced before that began.
-    pub fn unproven_watch(&self, cx: &Context) -> Option<u64> {
-        let is_held_up = self.waiting(cx).is_some() && !self.is_in_doubt(cx);
-        (self.watch_probe.map(|it| it.0)).filter(|_| is_held_up && !self.has_watched(cx, 0))
-    }
-
-    /// That says nothing about a later watch.
-    pub fn vouch_for_watch(&mut self, word: NotRestored) {
-        if self.watch_probe.is_some_and(|it| it.0 == word.watch) {
-            self.not_restored = Some(word);
+    /// Call it before `next` replaces the record. A passive that has restarted may have lost a promise
+    /// with its disk. Among three nodes nobody else could tell, so only a new folder is held up.
+    pub(super) fn note_newcomer(&mut self, cx: &Context, next: &Assignment) {
+        let may_have_forgotten = |node: &NodeId| {
+            let both = self
+                .assignment
+                .members
+                .get(node)
+                .zip(next.members.get(node));
+            both.is_some_and(|(old, new)| {
+                old.folder != new.folder || (old.instance != new.instance && cx.quorum.is_needed())
+            })
+        };
+        let mut nodes = Vec::from_iter(next.ackers.iter().copied().filter(may_have_forgotten));
+        if self.is_published() && !nodes.is_empty() {
+            let earlier = self
+                .ackers
+                .newcomers
+                .take()
+                .into_iter()
+                .flat_map(|it| it.nodes);
+            nodes = earlier
+                .filter(|it| !nodes.contains(it))
+                .chain(nodes.clone())
+                .collect();
+            self.ackers.newcomers = Some(Newcomers {
+                nodes,
+                version: next.version,
+                proof: self.request_proof(),
+            });
         }
     }
 
-    /// The operator's word, if nothing else speaks for the present watch.
-    pub(super) fn word_relied_on(&self) -> Option<NotRestored> {
-        let (watch, proof) = self.watch_probe?;
-        let is_unproven = proof.is_some_and(|it| it.0 > self.proven);
-        (self.not_restored).filter(|it| it.watch == watch && is_unproven)
+    /// An acker that counts can confirm this active too, and so can all the copies together.
+    pub(super) fn admit_newcomers(&mut self, cx: &Context) {
+        let Some(Newcomers { version, proof, .. }) = self.ackers.newcomers else {
+            return;
+        };
+        let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
+        if proof.0 <= self.proven
+            || self.copy_feeds().all(|(_, feed)| has_echoed(feed))
+            || self.is_confirmed(cx, version)
+        {
+            self.ackers.newcomers = None;
+        }
     }
 
-    /// Whether such a watch has shown a record of this epoch with at least that version.
-    pub(super) fn has_watched(&self, cx: &Context, version: u64) -> bool {
+    /// The claim with which a newcomer comes to count, on an operator's word.
+    pub(super) fn timeline_for_newcomer(&self, cx: &Context) -> Option<Assignment> {
+        let newcomers = self.ackers.newcomers.as_ref();
+        let version = newcomers.filter(|_| self.is_alone(cx))?.version;
+        cx.coordinator
+            .watched
+            .filter(|it| it.has_shown(self.epoch(), version))?;
+        let next = self.on_operators_word(cx, version, self.assignment.successor());
+        next.filter(|it| it.epoch > self.epoch())
+    }
+
+    /// The record that gives or ends the waiver, if that is due. Without an acker it matters to nobody.
+    pub(super) fn next_waiver(&self, cx: &Context) -> Option<Assignment> {
+        let waives_votes = cx.is_needed_for_quorum();
+        let has_acker = || (self.ackers.counted(&self.feeds, cx)).any(|it| cx.up.contains(&it.0));
+        (waives_votes != self.assignment.waives_votes && has_acker()).then(|| Assignment {
+            waives_votes,
+            ..self.assignment.successor()
+        })
+    }
+
+    /// Whether this active has no acker, and only more nodes or an operator can let it get one.
+    pub fn lacks_votes(&self, cx: &Context) -> bool {
+        let is_lone = self.is_alone(cx) && !self.is_in_doubt(cx);
+        is_lone && !self.may_move_alone(cx, 0)
+    }
+
+    fn has_watched(&self, cx: &Context, version: u64) -> bool {
         let both = cx.coordinator.watched.zip(self.watch_probe);
         both.is_some_and(|(shown, (watch, proof))| {
-            (shown.watch, shown.epoch) == (watch, self.epoch())
-                && shown.version >= version
-                && (proof.is_none_or(|it| it.0 <= self.proven) || self.word_relied_on().is_some())
-        }) || Sabotage::IgnoreBrokenWatch.is_on()
+            shown.watch == watch
+                && shown.has_shown(self.epoch(), version)
+                && proof.is_none_or(|it| it.0 <= self.proven)
+        })
+    }
+
+    /// The votes for its record of that version, or for any if that is zero.
+    pub(super) fn tally(&self, cx: &Context, version: u64) -> Tally {
+        let mut tally = cx.tally(version);
+        // Votes under an earlier watch say nothing of what the coordinator has forgotten since.
+        let is_stale = version == 0 && !tally.has_watched;
+        tally.is_waived = is_stale
+            || self.assignment.waives_votes
+            || cx.coordinator.proposal().is_some_and(|it| it.waives_votes)
+            || self.waiver_ended.is_some_and(|it| it.0 > self.proven);
+        tally.has_watched = self.has_watched(cx, version) || Sabotage::IgnoreBrokenWatch.is_on();
+        tally
+    }
+
+    fn is_confirmed(&self, cx: &Context, version: u64) -> bool {
+        self.tally(cx, version).confirms_active(self.epoch())
+    }
+
+    pub(super) fn may_move_alone(&self, cx: &Context, version: u64) -> bool {
+        let tally = self.tally(cx, version);
+        let has_shown = |it: Watched| it.has_shown(self.epoch(), version);
+        tally.allows_lone_move(self.epoch())
+            || (tally.is_excused && cx.coordinator.watched.is_some_and(has_shown))
+    }
+
+    /// `next` with the claim of a new timeline, if only an operator's word speaks for that version.
+    pub(super) fn on_operators_word(
+        &self,
+        cx: &Context,
+        version: u64,
+        mut next: Assignment,
+    ) -> Option<Assignment> {
+        match cx
+            .operators_word()
+            .filter(|_| !self.is_confirmed(cx, version))
+        {
+            Some(word) => {
+                next.epoch = next.epoch.max(cx.quorum.latest.claimed);
+                claim_timeline(next, word.unix_seconds)
+            }
+            None => Some(next),
+        }
     }
 }

@@ -10,6 +10,7 @@ use super::{Heard, Permit, WaitReason, Waiting, rule};
 use crate::context::{Context, Reader};
 use crate::invariant::invariant;
 use crate::standing::{Standing, common_end, end_of};
+use crate::vouch::judge_with_votes;
 use crate::{Assignment, Message, NodeId};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -140,6 +141,18 @@ impl Candidate {
         if self.heard.values().any(knows_more) {
             return Outcome::GaveUp("another copy has seen a newer record than the coordinator's");
         }
+        if cx.force_behind(&self.claim).is_some() {
+            let tally = cx.tally(self.claim.version);
+            if tally.latest.claimed > self.claim.epoch {
+                return Outcome::GaveUp("a node has seen a later timeline");
+            }
+            // The order stands in for the nodes that are gone, but not for those that are up.
+            let is_awaited = |node: &NodeId| *node == cx.me || cx.up.contains(node);
+            let awaits_vote = tally.is_needed() && tally.silent.iter().any(is_awaited);
+            if awaits_vote && cx.since(self.began) < GRACE {
+                return Outcome::Working;
+            }
+        }
         self.adopt(cx)
     }
 
@@ -172,6 +185,16 @@ impl Candidate {
                 .any(|its| its.disk_works && !its.disk_lags)
     }
 
+    /// An active that claims again may have been told of a successor, whose other copy has since
+    /// forgotten that with its folder.
+    fn awaits_rival(&self, cx: &Context) -> bool {
+        let is_unheard = |node: &NodeId| cx.up.contains(node) && !self.heard.contains_key(node);
+        self.claim.active == cx.me
+            && (self.claim.members.values()).any(|it| it.former_folder.is_some())
+            && self.claim.copies.iter().any(is_unheard)
+            && cx.since(self.began) < GRACE
+    }
+
     /// Before its first activation, which hears every copy.
     fn has_heard_three_empty(&self) -> bool {
         self.claim.published_epoch == Epoch(0)
@@ -182,6 +205,7 @@ impl Candidate {
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
+        (self.heard.values()).for_each(|its| cx.quorum.voters.merge(&its.voters));
         for island in self
             .heard
             .values_mut()
@@ -202,15 +226,20 @@ impl Candidate {
                 reason: WaitReason::NotRestoredHere,
                 nodes: self.heard.keys().copied().collect(),
             }),
-            None => rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard),
+            None => {
+                let (noted, tally) = (cx.coordinator.noted_commit, cx.tally_for_claim(&self.claim));
+                judge_with_votes(&self.claim, noted, &self.heard, &tally)
+            }
         };
-        self.waiting = verdict.as_ref().err().cloned();
+        let is_early = cx.since(self.began) < GRACE;
+        self.waiting =
+            (verdict.as_ref().err().cloned()).filter(|it| !(is_early && it.is_for_votes()));
         let Permit {
             chain,
             is_vouched_for,
             ..
         } = match verdict {
-            _ if self.awaits_well_copy(cx) => return Outcome::Working,
+            _ if self.awaits_well_copy(cx) || self.awaits_rival(cx) => return Outcome::Working,
             Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit,
             _ => return Outcome::Working,
         };

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Run};
 
-use super::{Heard, WaitReason, Waiting, rule};
+use super::{Heard, WaitReason, Waiting};
 use crate::context::Context;
 use crate::standing::{Standing, common_end};
+use crate::vouch::judge_with_votes;
 use crate::{Assignment, InstanceId, Message, NodeId, Placement};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
@@ -56,6 +57,7 @@ impl Canvass {
             cx.coordinator.refresh();
         }
         cx.recall_placement(&standing.placement);
+        cx.quorum.voters.merge(&standing.voters);
         if last.is_none() {
             self.announce_again();
         }
@@ -115,7 +117,8 @@ impl Canvass {
         heard.retain(|&node, _| claim.placement().has_voter(node));
         let verdict = match force {
             Some(force) => force.judge(&claim, &heard),
-            None => rule::judge(&claim, cx.coordinator.noted_commit, &heard),
+            // Any vote will do here: it shows that the node would give one for the claim.
+            None => judge_with_votes(&claim, cx.coordinator.noted_commit, &heard, &cx.tally(0)),
         };
         self.waiting = verdict.as_ref().err().cloned();
         // A node that is waited for may start its copy only once the record names it.
@@ -194,13 +197,14 @@ pub fn claim<'a>(
     standings: impl Iterator<Item = &'a Standing>,
 ) -> Option<Assignment> {
     let (mut version, mut epoch) = (known.version, known.epoch);
-    let mut forked = known.forked;
+    let (mut forked, mut was_forced_since) = (known.forked, false);
     let mut recalled: Option<&Placement> = None;
     for standing in standings {
         if standing.placement.number > recalled.map_or(known.placement_number, |it| it.number) {
             recalled = Some(&standing.placement);
         }
         forked |= known.may_have_gone_on_beside(standing);
+        was_forced_since |= known.forked && standing.timeline.starts_timeline(known.epoch);
         version = version.max(standing.version);
         epoch = epoch.max(standing.promised);
     }
@@ -209,7 +213,7 @@ pub fn claim<'a>(
         epoch: Epoch(epoch.0.checked_add(1)?),
         candidate: me,
         claimant,
-        forked,
+        forked: forked && !was_forced_since,
         doubted: known.doubted || version > known.version || epoch > known.epoch,
         ..known.clone()
     };

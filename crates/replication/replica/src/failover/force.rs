@@ -20,7 +20,7 @@ use crate::{Assignment, Move, NodeId, NotedCommit};
 /// An order is good for a few attempts. After that the operator must look again.
 const ORDER_LIFETIME: Duration = Duration::from_secs(15);
 /// Each skipped epoch stands for this many skipped versions of the assignment, and placements.
-const VERSIONS_PER_EPOCH: u64 = 1 << 10;
+pub(crate) const VERSIONS_PER_EPOCH: u64 = 1 << 10;
 /// No placement reaches this number unless a timeline has raised it.
 const LEAST_RAISED: u64 = Epoch::TIMELINE_GAP as u64 * VERSIONS_PER_EPOCH;
 /// Leaves room for over a hundred timelines.
@@ -144,6 +144,8 @@ pub struct Force {
 impl Force {
     /// The new timeline is to follow this one too, which the copies may never have known.
     pub fn above(self, floor: Epoch) -> Self {
+        // A stray name in the archive must neither prevent forcing nor use up the epochs.
+        let floor = if floor < MAX_FLOOR { floor } else { Epoch(0) }.max(self.floor);
         Self { floor, ..self }
     }
 
@@ -180,10 +182,7 @@ impl Force {
     pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
         claim.reopen_move();
         claim.forked = false;
-        // A stray name in the archive must neither prevent forcing nor use up the epochs.
-        if self.floor < MAX_FLOOR {
-            claim.epoch = claim.epoch.max(self.floor);
-        }
+        claim.epoch = claim.epoch.max(self.floor);
         claim_timeline(claim, self.unix_seconds)
     }
 }
@@ -266,7 +265,8 @@ impl Context {
     pub(super) fn valid_force(&self) -> Option<Force> {
         let (pending, known) = (self.force.as_ref()?, self.coordinator.known.as_ref()?);
         let is_current = known.published_epoch == pending.order.published_epoch;
-        (is_current && self.now < pending.expires).then_some(pending.order)
+        let order = pending.order.above(self.quorum.latest.claimed);
+        (is_current && self.now < pending.expires).then_some(order)
     }
 
     pub(super) fn note_forced_claim(&mut self, epoch: Epoch) {

@@ -23,7 +23,7 @@ pub use canvass::claim;
 pub(crate) use chain::is_only_opened;
 pub use chain::outranks;
 pub use force::{Force, Loss};
-pub(crate) use force::{PendingForce, claim_timeline};
+pub(crate) use force::{PendingForce, VERSIONS_PER_EPOCH, claim_timeline};
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
 
 use std::collections::BTreeMap;

@@ -18,6 +18,13 @@ pub struct Waiting {
     pub nodes: Vec<NodeId>,
 }
 
+impl Waiting {
+    /// The copies are ready, and only other nodes' votes are missing.
+    pub(crate) fn is_for_votes(&self) -> bool {
+        matches!(self.reason, WaitReason::NoQuorum | WaitReason::MayBeLeftOut)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum WaitReason {
     #[error("mail is saved only once two copies have it")]
@@ -51,12 +58,11 @@ pub enum WaitReason {
     )]
     NotRestoredHere,
     #[error(
-        "mail is saved only once two copies have it. Its active lost touch with the coordinator \
-         after it last heard from another copy, so it may have been replaced, and rebuilds none \
-         alone. Start one of these nodes. If both are lost, and the coordinator's files have not \
-         gone back to a backup, run `candor coordinator not-restored`"
+        "mail is saved only once two copies have it. Too few nodes can confirm that its active \
+         was never replaced, so that rebuilds none alone. Start one of these nodes, or most of \
+         the cluster's. If they are lost, see `candor coordinator vouch`"
     )]
-    WatchBroke,
+    UnconfirmedActive,
     #[error(
         "it was forced on twice, with different copies, and nothing tells which came later. \
          Forcing keeps the mail of the nodes named here, and sets any other copy aside. If there \
@@ -70,6 +76,21 @@ pub enum WaitReason {
          aside with that mail, which its report does not count"
     )]
     LeftOutWentOn,
+    #[error(
+        "most of the cluster's nodes must save a change of its active, in case the coordinator \
+         goes back to a backup. Start some of these. If they are lost, see `candor coordinator vouch`"
+    )]
+    NoQuorum,
+    #[error(
+        "the coordinator has gone back to a backup, and the database may have been forced on with \
+         two of these nodes since. Start them. If they are lost, see `candor coordinator vouch`"
+    )]
+    MayBeLeftOut,
+    #[error(
+        "the coordinator has gone back to a backup. Other nodes remember that the database went \
+         on without the copies that answer. Start these nodes"
+    )]
+    LaterCopies,
 }
 
 pub struct Permit {

@@ -1,0 +1,225 @@
+//! A copy's questions to all the nodes, and their votes so far.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use candor_store::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{Seen, Tally};
+use crate::context::Context;
+use crate::{Action, Assignment, InstanceId, NodeId};
+
+const POLL_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+/// The nodes among which a quorum is counted. Both sets only grow, and no number is used twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voters {
+    pub enrolled: BTreeSet<NodeId>,
+    pub removed: BTreeSet<NodeId>,
+}
+
+impl Voters {
+    pub fn merge(&mut self, other: &Self) {
+        self.removed.extend(&other.removed);
+        self.enrolled.extend(&other.enrolled);
+        self.enrolled.retain(|node| !self.removed.contains(node));
+    }
+}
+
+/// A record that the node's watch on the coordinator has shown. They come in order.
+#[derive(Clone, Copy, Debug)]
+pub struct Watched {
+    /// Changes whenever the watch begins anew, as it must if the coordinator goes back.
+    pub(crate) watch: u64,
+    epoch: Epoch,
+    version: u64,
+}
+
+impl Watched {
+    pub fn new(watch: u64, record: &Assignment) -> Self {
+        Self {
+            watch,
+            epoch: record.epoch,
+            version: record.version,
+        }
+    }
+
+    pub(crate) fn has_shown(self, epoch: Epoch, version: u64) -> bool {
+        self.epoch == epoch && self.version >= version
+    }
+}
+
+/// An operator says that the silent nodes knew of nothing later when this watch began.
+/// See [`crate::CopyStatus::unproven_watch`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NotRestored {
+    pub watch: u64,
+    pub unix_seconds: u64,
+}
+
+/// Asks a node to save `seen`, and then to tell all that it has seen of that database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Poll {
+    pub(super) ticket: Ticket,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub(super) ticket: Ticket,
+    pub(super) seen: Seen,
+    pub(super) voters: Voters,
+}
+
+/// What the asker had when it asked.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Ticket {
+    instance: InstanceId,
+    version: u64,
+    watch: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Quorum {
+    pub voters: Voters,
+    /// All that the nodes have told.
+    pub latest: Seen,
+    poll: Option<Poll>,
+    polled_at: Duration,
+    /// The highest version and the last watch that each node has answered, while its link lasts.
+    votes: BTreeMap<NodeId, Ticket>,
+    /// A majority has answered since this watch began.
+    vouched_watch: Option<u64>,
+    /// With the epoch that was published then. It ends with that.
+    word: Option<(NotRestored, Epoch)>,
+}
+
+impl Quorum {
+    pub fn is_needed(&self) -> bool {
+        Tally::is_needed_among(self.voters.enrolled.len())
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.votes.remove(&node);
+    }
+
+    fn is_majority(&self, has_voted: impl Fn(&Ticket) -> bool) -> bool {
+        let votes = self.votes.iter();
+        let votes = votes.filter(|(node, it)| self.voters.enrolled.contains(node) && has_voted(it));
+        2 * votes.count() > self.voters.enrolled.len()
+    }
+}
+
+impl Context {
+    fn watch(&self) -> Option<u64> {
+        self.coordinator.watched.map(|it| it.watch)
+    }
+
+    /// Puts `record` to the nodes, unless that has been done under this watch.
+    pub fn poll_nodes(&mut self, record: &Assignment) {
+        let ticket = Ticket {
+            instance: InstanceId(self.nonce),
+            version: record.version,
+            watch: self.watch(),
+        };
+        let last = self.quorum.poll.as_ref();
+        if self.quorum.is_needed() && last.is_none_or(|it| it.ticket != ticket) {
+            let mut seen = Seen::of(record);
+            // So a vote for this version is one for each before it.
+            last.map(|it| seen.merge(&it.seen));
+            self.quorum.poll = Some(Poll { ticket, seen });
+            self.send_poll();
+        }
+    }
+
+    /// A copy that follows needs votes only so that its watch counts in a later failover.
+    pub fn has_unvouched_watch(&self) -> bool {
+        self.quorum.vouched_watch != self.watch()
+    }
+
+    /// Whether the nodes that are up would be too few for a failover, if this one died.
+    pub fn is_needed_for_quorum(&self) -> bool {
+        let voters = &self.quorum.voters.enrolled;
+        self.quorum.is_needed() && 2 * voters.intersection(&self.up).count() < voters.len()
+    }
+
+    /// A poll or a vote may be lost, and a node may have had no vote to give.
+    pub fn repeat_poll(&mut self) {
+        if self.since(self.quorum.polled_at) >= POLL_AGAIN_AFTER {
+            self.send_poll();
+        }
+    }
+
+    fn send_poll(&mut self) {
+        let (quorum, up) = (&mut self.quorum, &self.up);
+        let Some(poll) = &quorum.poll else { return };
+        let is_due = |node: &&NodeId| {
+            let has_voted =
+                |it: &Ticket| it.version >= poll.ticket.version && it.watch == poll.ticket.watch;
+            (**node == self.me || up.contains(node))
+                && !quorum.votes.get(node).is_some_and(has_voted)
+        };
+        let due = quorum.voters.enrolled.iter().filter(is_due);
+        (self.actions).extend(due.map(|&node| Action::Poll(node, poll.clone())));
+        quorum.polled_at = self.now;
+    }
+
+    pub fn take_vote(&mut self, node: NodeId, vote: Vote) {
+        if vote.ticket.instance != InstanceId(self.nonce) {
+            return;
+        }
+        let (watch, quorum) = (self.watch(), &mut self.quorum);
+        quorum.latest.merge(&vote.seen);
+        quorum.voters.merge(&vote.voters);
+        let last = quorum.votes.entry(node).or_insert(vote.ticket);
+        last.version = last.version.max(vote.ticket.version);
+        last.watch = last.watch.max(vote.ticket.watch);
+        if quorum.is_majority(|it| it.watch == watch) {
+            quorum.vouched_watch = watch;
+        }
+    }
+
+    /// The votes for this copy's record of that version, or for a later one.
+    pub fn tally(&self, version: u64) -> Tally {
+        let quorum = &self.quorum;
+        let has_voted = |node: &NodeId| {
+            quorum
+                .votes
+                .get(node)
+                .is_some_and(|it| it.version >= version)
+        };
+        let voters = quorum.voters.enrolled.iter().copied();
+        let silent = Vec::from_iter(voters.filter(|node| !has_voted(node)));
+        Tally {
+            votes: quorum.voters.enrolled.len() - silent.len(),
+            silent,
+            has_watched: self.watch().is_some() && quorum.vouched_watch == self.watch(),
+            is_excused: self.operators_word().is_some(),
+            is_waived: false,
+            latest: quorum.latest.clone(),
+        }
+    }
+
+    /// A watch that has broken may not have been missed yet, so it must have shown the claim.
+    pub fn tally_for_claim(&self, claim: &Assignment) -> Tally {
+        let mut tally = self.tally(claim.version);
+        let watched = self.coordinator.watched;
+        tally.has_watched &= watched.is_some_and(|it| it.has_shown(claim.epoch, claim.version));
+        tally
+    }
+
+    pub fn take_operators_word(&mut self, word: NotRestored) {
+        if let Some(known) = &self.coordinator.known
+            && self.watch() == Some(word.watch)
+        {
+            self.quorum.word = Some((word, known.published_epoch));
+        }
+    }
+
+    /// It says nothing about a later watch, or a later active.
+    pub fn operators_word(&self) -> Option<NotRestored> {
+        let ((word, published), known) = (self.quorum.word?, self.coordinator.known.as_ref()?);
+        (self.watch() == Some(word.watch) && published == known.published_epoch).then_some(word)
+    }
+}

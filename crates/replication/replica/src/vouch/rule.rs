@@ -1,0 +1,122 @@
+//! What is a quorum of the nodes, and what an activation makes of their answers.
+
+use candor_store::Epoch;
+use candor_store::sabotage::Sabotage;
+
+use super::Seen;
+use crate::failover::{Heard, Permit, judge};
+use crate::standing::end_of;
+use crate::{Assignment, NodeId, NotedCommit, WaitReason, Waiting};
+
+/// With no more nodes than copies, nothing moves, and the copies' own rule needs a majority.
+const COPIES: usize = 3;
+
+/// How the nodes have answered one record.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// How many have saved it.
+    pub votes: usize,
+    /// The voters that have not.
+    pub silent: Vec<NodeId>,
+    /// The coordinator has not gone back since a majority, or an acker, showed that it was current.
+    pub has_watched: bool,
+    /// An operator answers for the silent nodes.
+    pub is_excused: bool,
+    /// The asker is an active that may have been replaced without a vote.
+    pub is_waived: bool,
+    /// All that they have told.
+    pub latest: Seen,
+}
+
+impl Tally {
+    pub fn has_majority(&self) -> bool {
+        self.votes > self.silent.len()
+    }
+
+    /// A coordinator that has not gone back breaks a tie. After it has, a majority is needed, and
+    /// that shares a node with any half.
+    pub fn has_quorum(&self) -> bool {
+        self.has_majority() || (self.votes == self.silent.len() && self.has_watched)
+    }
+
+    /// Whether the votes alone show that nobody has replaced the active of `epoch`.
+    pub fn majority_confirms(&self, epoch: Epoch) -> bool {
+        self.has_majority() && !self.is_waived && self.latest.claimed <= epoch
+    }
+
+    /// Whether nobody had replaced it when it wrote the record.
+    pub fn confirms_active(&self, epoch: Epoch) -> bool {
+        self.has_watched || self.majority_confirms(epoch)
+    }
+
+    /// The absent copies will not remember a step that it takes alone, so a quorum of the nodes must.
+    pub fn allows_lone_move(&self, epoch: Epoch) -> bool {
+        self.confirms_active(epoch) && (self.has_quorum() || Sabotage::NoNodeVouches.is_on())
+    }
+
+    pub(super) fn is_needed_among(voters: usize) -> bool {
+        voters > COPIES && !Sabotage::NoNodeVouches.is_on()
+    }
+
+    pub fn is_needed(&self) -> bool {
+        Self::is_needed_among(self.votes + self.silent.len())
+    }
+}
+
+/// The rule of [`judge`], and beyond it:
+///
+/// | the nodes                                        | the activation                          |
+/// |--------------------------------------------------|-----------------------------------------|
+/// | have seen a later record                         | is judged as after a restore            |
+/// | have seen copies or a forcing unknown to these   | waits for those copies                  |
+/// | give no quorum                                   | waits, unless the active knows, or has waived that |
+/// | are silent, two or more, after a restore         | waits: they may have been forced on     |
+pub fn judge_with_votes(
+    claim: &Assignment,
+    noted_commit: NotedCommit,
+    heard: &Heard,
+    tally: &Tally,
+) -> Result<Permit, Waiting> {
+    if !tally.is_needed() {
+        return judge(claim, noted_commit, heard);
+    }
+    let wait = |reason, nodes: &[NodeId]| {
+        let nodes = nodes.iter().filter(|node| !heard.contains_key(node));
+        let nodes = nodes.copied().collect();
+        Err(Waiting { reason, nodes })
+    };
+    let (latest, mut own) = (&tally.latest, Seen::of(claim));
+    let claim = Assignment {
+        doubted: claim.doubted || latest.is_later_than(&own),
+        ..claim.clone()
+    };
+    let mut permit = judge(&claim, noted_commit, heard)?;
+
+    own.published = own.published.max(end_of(&permit.chain).0);
+    let has_latest_copies =
+        |copies: &Vec<NodeId>| latest.copies.iter().all(|it| copies.contains(it));
+    let knows_copies = (claim.next_copies().iter().chain([&claim.copies])).any(has_latest_copies);
+    if latest.is_later_than(&own)
+        && (!knows_copies || latest.published.starts_timeline(own.published))
+    {
+        return wait(WaitReason::LaterCopies, &latest.copies);
+    }
+
+    let has_kept_running = |node: &NodeId| {
+        (heard.get(node)).is_some_and(|its| its.trusted && claim.names(*node, its.instance))
+    };
+    let is_handover = has_kept_running(&claim.active)
+        && claim.ackers.iter().any(has_kept_running)
+        && claim.candidate != claim.active;
+    // A forcing needs no quorum, but it takes two copies. Only a move can have left two elsewhere.
+    let may_be_left_out = claim.doubted && claim.placement_number > 0 && tally.silent.len() >= 2;
+    let is_waived = claim.waives_votes && tally.has_watched;
+    if may_be_left_out || !(tally.has_quorum() || is_handover || is_waived) {
+        match (tally.is_excused, may_be_left_out) {
+            (true, _) => permit.is_vouched_for = false,
+            (false, true) => return wait(WaitReason::MayBeLeftOut, &tally.silent),
+            (false, false) => return wait(WaitReason::NoQuorum, &tally.silent),
+        }
+    }
+    Ok(permit)
+}

@@ -1,0 +1,124 @@
+//! A node's [`NodeMemory`] on its disk, as `memory-a` and `memory-b`. Every call here blocks.
+//!
+//! They are overwritten in turn and in place, so a crash spares one, and a full disk takes the write.
+//! The memory only grows, so a start merges the two.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use candor_replica::NodeMemory;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+const NAMES: [&str; 2] = ["memory-a", "memory-b"];
+const FORMAT: u32 = 1;
+const BLOCK_BYTES: usize = 4 << 10;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Stored {
+    format: u32,
+    memory: NodeMemory,
+}
+
+pub(super) struct MemoryFiles {
+    folder: PathBuf,
+    /// The one that holds less.
+    next: usize,
+    has_synced_name: [bool; 2],
+}
+
+impl MemoryFiles {
+    /// A file that is missing, garbled or unreadable adds nothing. Without either, the node is new.
+    pub fn load(folder: &Path) -> (Self, NodeMemory) {
+        let found = NAMES.map(|name| decode(&fs::read_to_string(folder.join(name)).ok()?));
+        let mut memory = NodeMemory::default();
+        for one in found.iter().flatten() {
+            memory.merge(one);
+            memory.may_vote |= one.may_vote;
+        }
+        let files = Self {
+            folder: folder.to_owned(),
+            next: usize::from(found[0].as_ref() == Some(&memory)),
+            has_synced_name: [false; 2],
+        };
+        (files, memory)
+    }
+
+    pub fn save(&mut self, memory: &NodeMemory) -> io::Result<()> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false);
+        let file = options.open(self.folder.join(NAMES[self.next]))?;
+        let mut bytes = encode(memory).into_bytes();
+        let length = bytes.len().next_multiple_of(BLOCK_BYTES);
+        bytes.resize(length, b'\n');
+        file.write_all_at(&bytes, 0)?;
+        if file.metadata()?.len() > length as u64 {
+            file.set_len(length as u64)?;
+        }
+        file.sync_data()?;
+        if !self.has_synced_name[self.next] {
+            File::open(&self.folder)?.sync_all()?;
+            self.has_synced_name[self.next] = true;
+        }
+        self.next = 1 - self.next;
+        Ok(())
+    }
+}
+
+fn checksum_line(body: &str) -> String {
+    format!("checksum {:016x}", XxHash3_64::oneshot(body.as_bytes()))
+}
+
+fn encode(memory: &NodeMemory) -> String {
+    let (format, memory) = (FORMAT, memory.clone());
+    let body = serde_json::to_string(&Stored { format, memory }).expect("it is plain data");
+    format!("{body}\n{}\n", checksum_line(&body))
+}
+
+fn decode(text: &str) -> Option<NodeMemory> {
+    let mut lines = text.lines();
+    let body = lines.next()?;
+    let stored: Stored = serde_json::from_str(body).ok()?;
+    (lines.next()? == checksum_line(body) && stored.format == FORMAT).then_some(stored.memory)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_replica::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_torn_write_loses_only_itself_and_the_next_spares_the_whole_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let with = |nodes: u32| NodeMemory {
+            enrolled: (0..nodes).map(NodeId).collect(),
+            may_vote: true,
+            ..NodeMemory::default()
+        };
+        let tear = |name| {
+            let path = folder.path().join(name);
+            fs::write(
+                &path,
+                fs::read_to_string(&path).unwrap().replace("[0", "[9"),
+            )
+            .unwrap();
+        };
+        let load = || MemoryFiles::load(folder.path());
+        let (mut files, empty) = load();
+        assert_eq!(empty, NodeMemory::default());
+        (1..=3).for_each(|nodes| files.save(&with(nodes)).unwrap());
+        assert_eq!(load().1, with(3));
+        tear(NAMES[0]);
+        let (mut files, found) = load();
+        assert_eq!(found, with(2));
+        files.save(&with(4)).unwrap();
+        tear(NAMES[0]);
+        assert_eq!(load().1, with(2));
+        tear(NAMES[1]);
+        assert!(!load().1.may_vote);
+    }
+}

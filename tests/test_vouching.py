@@ -1,0 +1,126 @@
+"""The files of etcd go back with nobody looking, or it merely restarts. The nodes must tell which."""
+
+import time
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.system import wait_until
+from test_moves import Moves
+
+
+class Vouching(Moves, ClusterCase):
+    uses_etcd = True
+
+    def begin_with(self, nodes):
+        self.start(nodes=nodes, databases=1, users=1).wait_healthy()
+        self.deliver(self.active(), "first")
+        return self.active(), self.passives(), self.strangers()
+
+    def deliver(self, node, text):
+        node.lmtp().deliver(address(0), mail.message(text))
+
+    def inbox(self, node):
+        return node.imap(address(0)).status("INBOX")
+
+    def database(self, node):
+        return node.status()["databases"][0]
+
+    def await_online(self, node):
+        wait_until(lambda: self.database(node)["state"] == "online", lambda: f"mail: {self.database(node)}")
+
+    def rebuild(self, active, leaving, joining):
+        request = {"from": leaving.id, "to": joining.id}
+
+        def has_moved():
+            active.http("POST", "/v1/databases/0/move", f"Bearer {active.token}", request)
+            return joining.id in [copy["node"] for copy in self.database(active)["copies"]] and (
+                "move" not in self.database(active)
+            )
+
+        wait_until(has_moved, lambda: f"the rebuild: {self.database(active)}", pause=0.2)
+        self.await_online(active)
+
+    def assert_waits(self, node, words):
+        def says_so():
+            database = self.database(node)
+            self.assertNotEqual(database["state"], "online")
+            return words in (database.get("reason") or "")
+
+        wait_until(says_so, lambda: f"the wait: {self.database(node)}")
+        time.sleep(5)
+        self.assertNotEqual(self.database(node)["state"], "online")
+
+    def rebuild_behind_paused_passives(self):
+        """Afterwards only those run, and etcd has forgotten the rebuild."""
+        active, passives, spares = self.begin_with(5)
+        backup = self.etcd.copy_files()
+        # The active watches etcd again, and hears from its passives.
+        time.sleep(3)
+        for node in passives:
+            node.pause()
+        self.rebuild(active, passives[0], spares[0])
+        self.deliver(active, "second")
+        for node in (active, *spares):
+            node.kill()
+        self.etcd.put_files_back(backup)
+        # Or the passives would notice an older revision than they have seen.
+        self.etcd.write_as_another_user(50)
+        return active, passives, spares
+
+    def test_a_lone_active_rebuilds_after_a_restart_of_etcd_and_keeps_its_uid_validity(self):
+        active, passives, spares = self.begin_with(5)
+        before = self.inbox(active)
+        for node in passives:
+            node.kill()
+        self.etcd.kill()
+        self.etcd.start()
+        self.rebuild(active, passives[0], spares[0])
+        self.deliver(active, "second")
+        after = self.inbox(active)
+        self.assertEqual((after["UIDVALIDITY"], after["MESSAGES"]), (before["UIDVALIDITY"], 2))
+
+    def test_old_copies_do_not_fail_over_alone(self):
+        active, passives, spares = self.rebuild_behind_paused_passives()
+        for node in passives:
+            node.resume()
+        self.assert_waits(passives[0], "most of the cluster's nodes")
+        for node in (active, *spares):
+            node.start()
+        self.await_online(active)
+        self.assertEqual(self.inbox(passives[0])["MESSAGES"], 2)
+
+    def test_a_restarted_node_without_a_copy_tells_them_of_the_rebuild(self):
+        _, passives, spares = self.rebuild_behind_paused_passives()
+        spares[1].start()
+        for node in passives:
+            node.resume()
+        self.assert_waits(passives[0], "restored from a backup")
+
+    def test_a_failover_goes_on_with_a_bare_majority_after_a_restart_of_etcd(self):
+        active, passives, spares = self.begin_with(5)
+        self.etcd.kill()
+        for node in (active, spares[0]):
+            node.kill()
+        self.etcd.start()
+        wait_until(lambda: self.database(passives[0])["active"] not in (None, active.id), "a failover")
+        self.deliver(passives[0], "second")
+
+    def test_among_three_a_lone_active_takes_an_empty_disk_unasked_unless_etcd_has_restarted(self):
+        active, passives, _ = self.begin_with(3)
+        for node in passives:
+            node.kill()
+        passives[0].replace_disk()
+        passives[0].start()
+        self.await_online(active)
+        self.deliver(active, "second")
+        passives[0].kill()
+        passives[0].replace_disk()
+        self.etcd.kill()
+        self.etcd.start()
+        passives[0].start()
+        self.assert_waits(active, "Too few nodes can confirm")
+        result = self.cluster.command("coordinator vouch", "--accept-data-loss")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.await_online(active)
+        self.assertEqual(self.inbox(active)["MESSAGES"], 2)
