@@ -54,11 +54,10 @@ class Vouching(Moves, ClusterCase):
     def rebuild_behind_paused_passives(self):
         """Afterwards only those run, and etcd has forgotten the rebuild."""
         active, passives, spares = self.begin_with(5)
-        backup = self.etcd.copy_files()
-        # The active watches etcd again, and hears from its passives.
-        time.sleep(3)
         for node in passives:
             node.pause()
+        # This restarts etcd, so no news of the rebuild waits in their sockets.
+        backup = self.etcd.copy_files()
         self.rebuild(active, passives[0], spares[0])
         self.deliver(active, "second")
         for node in (active, *spares):
