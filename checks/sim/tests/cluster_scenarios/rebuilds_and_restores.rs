@@ -1,7 +1,5 @@
 //! The coordinator is restored, and the copies that know better are away.
 
-use std::panic::{UnwindSafe, catch_unwind};
-
 use candor_disk::FileKind;
 use candor_replica::{Move, RepairSettings, RoleName, WaitReason};
 use candor_sim::cluster::MACHINES;
@@ -13,29 +11,8 @@ use super::damage::{
     stop_clients, unscrubbed,
 };
 use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
+use super::vouching::{sabotaged, survives_either_restore};
 use super::*;
-
-/// Runs the script with a restore that the nodes notice and with one that they do not. That must fail
-/// without the `defence`.
-fn survives_either_restore(
-    defence: Sabotage,
-    script: impl Fn(&mut Cluster, [NodeId; 3], fn(&mut Cluster)) + Copy + UnwindSafe,
-) {
-    moving(move |it, nodes| script(it, nodes, Cluster::restore_coordinator_visibly));
-    let unseen = move |it: &mut Cluster, nodes| script(it, nodes, Cluster::restore_coordinator);
-    moving(unseen);
-    assert!(sabotaged(defence, unseen).is_err());
-}
-
-pub(super) fn sabotaged(
-    sabotage: Sabotage,
-    script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe,
-) -> std::thread::Result<()> {
-    Sabotage::set(Some(sabotage));
-    let outcome = catch_unwind(move || moving(script));
-    Sabotage::set(None);
-    outcome
-}
 
 fn rebuild_beside_a_deposed_active(
     cluster: &mut Cluster,
@@ -196,10 +173,7 @@ fn an_active_that_loses_both_passives_before_its_first_commit_rebuilds_one() {
     });
 }
 
-pub(super) fn rebuild_beside_two_absent_copies(
-    cluster: &mut Cluster,
-    [active, one, other]: [NodeId; 3],
-) {
+fn rebuild_beside_two_absent_copies(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
     cluster.back_up_coordinator();
     cluster.pause(one);
     cluster.pause(other);

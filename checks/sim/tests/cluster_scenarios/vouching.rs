@@ -1,13 +1,37 @@
 //! The nodes vouch for a coordinator that may have gone back unseen.
 
+use std::panic::{UnwindSafe, catch_unwind};
+
 use candor_replica::{Move, WaitReason};
 use candor_sim::cluster::MACHINES;
 
 use super::damage::{COLD, stop_clients};
 use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
-use super::rebuilds_and_restores::{restart_coordinator, sabotaged};
+use super::rebuilds_and_restores::restart_coordinator;
 use super::timelines::force_after_a_restore;
 use super::*;
+
+/// Runs the script with a restore that the nodes notice and with one that they do not. That must fail
+/// without the `defence`.
+pub(super) fn survives_either_restore(
+    defence: Sabotage,
+    script: impl Fn(&mut Cluster, [NodeId; 3], fn(&mut Cluster)) + Copy + UnwindSafe,
+) {
+    moving(move |it, nodes| script(it, nodes, Cluster::restore_coordinator_visibly));
+    let unseen = move |it: &mut Cluster, nodes| script(it, nodes, Cluster::restore_coordinator);
+    moving(unseen);
+    assert!(sabotaged(defence, unseen).is_err());
+}
+
+pub(super) fn sabotaged(
+    sabotage: Sabotage,
+    script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe,
+) -> std::thread::Result<()> {
+    Sabotage::set(Some(sabotage));
+    let outcome = catch_unwind(move || moving(script));
+    Sabotage::set(None);
+    outcome
+}
 
 fn reason(cluster: &Cluster, node: NodeId) -> Option<WaitReason> {
     Some(cluster.status(node)?.waiting?.reason)
