@@ -65,7 +65,7 @@ class Anywhere:
         self.cluster.checkpoint()
         pages = Pages(self.cluster.living(), 0).written() // PAGE_BYTES
         self.wrap_log(address(2))
-        self.flush()
+        self.flush_and_let_log_go()
         self.cluster.checkpoint()
         for node in self.cluster.nodes:
             Pages(node, 0).write({0: bytes(pages * PAGE_BYTES)})
@@ -394,10 +394,9 @@ class StalePages(ArchiveCase):
         self.start(databases=1, users=2, cache_mib=4, faulty_disks=True)
         self.deliver([address(0)])
         self.flush()
-        # The page set that makes up for lost log has the page as it is now.
-        self.archive.cut_off()
-        self.wrap_log(address(1))
-        self.archive.reconnect()
+        # The page set that makes up for a lost one has the page as it is now.
+        for path in self.archive.objects("/sets/"):
+            path.unlink()
         self.flush()
         with contextlib.closing(self.cluster.living().imap(address(0))) as session:
             session.ok("SELECT INBOX")
@@ -405,7 +404,7 @@ class StalePages(ArchiveCase):
         self.flush()
         hidden = {path: path.read_bytes() for path in self.archive.objects("/log/")}
         self.wrap_log(address(1))
-        self.flush()
+        self.flush_and_let_log_go()
         self.cluster.checkpoint()
         for path in hidden:
             path.unlink()

@@ -127,7 +127,7 @@ class GivingUp(ArchiveCase):
         self.wrap_log(address(1))
         self.cluster.wait_healthy()
         self.cluster.checkpoint()
-        self.flush()
+        self.flush_and_let_log_go()
         body = sorted(holding(Pages(self.cluster.living(), 0).get(range(200)), [kept]))
         self.cluster.stop()
         for node in self.cluster.nodes:

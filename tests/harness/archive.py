@@ -102,6 +102,16 @@ class ArchiveCase(ClusterCase):
     def flush(self, cluster=None):
         (cluster or self.cluster).living().admin("POST", "/v1/archive/flush")
 
+    def flush_and_let_log_go(self) -> None:
+        """Afterwards, only the archive has the log that is older than the ring."""
+        self.flush()
+
+        def is_any_kept() -> bool:
+            databases = self.cluster.living().status()["databases"]
+            return any(copy["kept_log_bytes"] for it in databases for copy in it["copies"])
+
+        wait_until(lambda: not is_any_kept(), "the kept log to go")
+
     def mailbox(self, user, cluster=None):
         """By folder and UID: the flags, the date and a digest of the bytes."""
         with contextlib.closing((cluster or self.cluster).living().imap(user)) as session:

@@ -53,6 +53,13 @@ impl Cluster {
         (self.machines().iter()).for_each(|&node| self.offer_archive(node));
     }
 
+    /// As each node's archiver does, while the archive lacks the log from there on.
+    pub fn keep_log_for_archive(&self, node: NodeId, from: Option<candor_store::Position>) {
+        let database = self.replica(node).store().config().database;
+        let process = self.nodes[node].process.as_ref().expect("it runs");
+        process.pacer.keep_log_for_archive(database, from);
+    }
+
     pub(super) fn offer_archive(&self, node: NodeId) {
         if let (Some(_), Some(process)) = (&self.archive, &self.nodes[node].process) {
             process.pacer.use_archive();

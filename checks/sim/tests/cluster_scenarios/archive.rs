@@ -8,6 +8,7 @@ use candor_store::PageId;
 use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
+use crate::kept_log::{lap_promptly, set_budget};
 use crate::{SECOND, assert_mail_flows, scenario, scenario_of};
 
 fn from_archive(cluster: &Cluster) -> u64 {
@@ -123,4 +124,40 @@ fn an_archive_with_every_fault_breaks_no_promise_amid_all_other_faults() {
         });
         assert!(run.is_ok(), "seed {seed} failed");
     }
+}
+
+#[test]
+fn log_that_the_archive_lacks_is_kept_until_it_is_uploaded() {
+    scenario(|cluster, [_, uploader, _]| {
+        let from = cluster.replica(uploader).store().applied().position;
+        cluster.keep_log_for_archive(uploader, Some(from));
+        lap_promptly(cluster, 3, |_| {});
+        stop_clients(cluster);
+        let (store, mut next) = (cluster.replica(uploader).store(), from);
+        assert!(store.log_start() > from);
+        while next < store.applied().position {
+            let records = store
+                .export_log(next, 1 << 20)
+                .finish(cluster.disk(uploader));
+            next = records.last().expect("no log is missing").end().position;
+        }
+        cluster.keep_log_for_archive(uploader, Some(next));
+        assert!(cluster.run_until(60 * SECOND, |it| {
+            !it.replica(uploader).store().has_segments()
+        }));
+    });
+}
+
+#[test]
+fn an_archive_that_stays_away_neither_fills_the_disk_nor_holds_up_mail() {
+    scenario(|cluster, [_, uploader, _]| {
+        let budget = 2 * candor_store::MIN_LOG_BYTES;
+        set_budget(cluster, budget);
+        cluster.keep_log_for_archive(uploader, Some(Default::default()));
+        lap_promptly(cluster, 5, |it| {
+            assert!(it.replica(uploader).store().segment_bytes().all <= budget);
+        });
+        assert!(cluster.status(uploader).unwrap().kept_log.alarm.is_some());
+        cluster.keep_log_for_archive(uploader, None);
+    });
 }

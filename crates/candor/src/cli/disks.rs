@@ -67,7 +67,7 @@ fn sentences(copies: &[&CopySummary]) -> Vec<String> {
     let kept = sum(|it| it.kept_log_bytes);
     if kept > 0 {
         sentences.push(format!(
-            "It keeps {} of older log, until three sound copies have those pages.",
+            "It keeps {} of older log, until three sound copies have those pages, and any archive has that log.",
             ByteSize(kept)
         ));
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
+use candor_store::Position;
 use candor_store::SegmentBytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,8 @@ pub struct Pacer(Arc<Mutex<State>>);
 struct State {
     settings: RepairSettings,
     has_archive: bool,
+    /// Where the log begins that each copy keeps for the archive.
+    unarchived: BTreeMap<DatabaseId, Position>,
     windows: BTreeMap<Supplier, Window>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
@@ -154,6 +157,18 @@ impl Pacer {
     /// From now on, copies ask for `Action::FetchArchived` when all other sources have failed.
     pub fn use_archive(&self) {
         self.0.lock().has_archive = true;
+    }
+
+    pub fn keep_log_for_archive(&self, database: DatabaseId, from: Option<Position>) {
+        let all = &mut self.0.lock().unarchived;
+        match from {
+            Some(from) => all.insert(database, from),
+            None => all.remove(&database),
+        };
+    }
+
+    pub(crate) fn unarchived(&self, database: DatabaseId) -> Option<Position> {
+        self.0.lock().unarchived.get(&database).copied()
     }
 
     pub(crate) fn has_archive(&self) -> bool {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | changed a page that is not right on this disk: a *last source* | always, or the ring waits | once that page is right, or its image is saved |
 //! | is needed at a start, as this disk keeps losing its map or root: a last source too | always, or the ring waits | once they are read back right |
-//! | is not yet with two other sound copies: a *precaution* | if there is room | once they are sound, or room is short |
+//! | is not yet with two other sound copies, or the archive lacks it: a *precaution* | if there is room | once they have it, or room is short |
 //! | neither | never | |
 //!
 //! A copy is *sound* if it is caught up, its disk works, and it has each page or else the log for it.
@@ -101,7 +101,7 @@ impl Retention {
         if is_last && !Sabotage::RecycleLastSource.is_on() {
             return Some(Need::LastSource);
         }
-        (end > cx.sound_through && !Sabotage::NoPrecaution.is_on()).then_some(Need::Precaution)
+        (end > safe_through(cx) && !Sabotage::NoPrecaution.is_on()).then_some(Need::Precaution)
     }
 
     /// Read errors may pass, so a precaution is saved with holes only when it can wait no longer.
@@ -217,7 +217,7 @@ impl Retention {
                     is_room_short(cx) && cx.pacer.keeps_much(cx.store.config().database);
                 let through = match is_forced {
                     true => Position(u64::MAX),
-                    false => cx.sound_through,
+                    false => safe_through(cx),
                 };
                 if let Some(name) = cx.store.segment_to_delete(through) {
                     cx.store.list_segment_pages(name);
@@ -225,7 +225,7 @@ impl Retention {
                 }
             }
             Deletion::ReadingBack(name, pages) if self.pass.is_done() => {
-                let is_precaution = name.start < name.end && Position(name.end) > cx.sound_through;
+                let is_precaution = name.start < name.end && Position(name.end) > safe_through(cx);
                 // A copy may have gone away during the read-back.
                 if is_precaution && !is_room_short(cx) {
                     self.deletion = Deletion::None;
@@ -302,7 +302,9 @@ impl Retention {
     /// The node's regular call.
     pub fn patrol(&mut self, cx: &mut Context) {
         self.report_bytes(cx);
-        self.has_given_up_log &= cx.sound_through == Position(0);
+        let unarchived = cx.pacer.unarchived(cx.store.config().database);
+        self.has_given_up_log &= cx.sound_through == Position(0)
+            || unarchived.is_some_and(|it| it < cx.store.log_start());
         let is_last_source = cx.saves_ring || Self::need(cx) == Some(Need::LastSource);
         let alarm = match &self.failures {
             Some((_, error)) if is_last_source => Some(KeptLogAlarm::CannotSave(error.clone())),
@@ -321,6 +323,12 @@ impl Retention {
             .or((cx.store.damaged_segments() > 0).then_some(KeptLogAlarm::Damaged))
             .or(self.has_given_up_log.then_some(KeptLogAlarm::OutOfRoom));
     }
+}
+
+/// Log up to here needs no precaution.
+fn safe_through(cx: &Context) -> Position {
+    let unarchived = cx.pacer.unarchived(cx.store.config().database);
+    unarchived.map_or(cx.sound_through, |it| it.min(cx.sound_through))
 }
 
 /// How much all the segments on this disk may take.

@@ -54,7 +54,7 @@ impl<C: LiveCopy> Archiver<C> {
                     // The archive was not asked.
                     self.state.lock().answered_at = None;
                     let waited = unreadable_since.get_or_insert(began).elapsed();
-                    if from >= log_start && waited < LOG_READ_TIMEOUT {
+                    if waited < LOG_READ_TIMEOUT {
                         sleep(LOOK_EVERY).await;
                         continue;
                     }

@@ -39,6 +39,7 @@ use partners::{Partners, Standing, follow_partners};
 const THREADS: usize = 2;
 const MAX_BLOCKING_THREADS: usize = 64;
 const FOLLOW_COPIES_EVERY: Duration = Duration::from_secs(1);
+const UPDATE_KEPT_LOG_EVERY: Duration = Duration::from_millis(100);
 const FOLLOW_HISTORIES_EVERY: Duration = Duration::from_secs(30);
 /// Searches for pages, by all the node's copies together.
 const MAX_SEARCHES: usize = 128;
@@ -128,6 +129,10 @@ impl Host {
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
         self.0.pacer.use_archive();
+        // Until the archive has been asked, log that was kept for it stays.
+        for id in self.layout().database_ids() {
+            self.0.pacer.keep_log_for_archive(id, Some(Position(0)));
+        }
         archive.runtime.spawn(follow_copies(self.clone(), settings));
         archive.runtime.spawn(follow_partners(self.clone()));
         let (runtime, history) = (&archive.runtime, || archive.history.clone());
@@ -371,6 +376,19 @@ async fn follow_histories(history: History) {
     }
 }
 
+async fn run_archiver(host: Host, database: DatabaseId, archiver: Arc<Archiver<Live>>) {
+    let keep_log = async {
+        loop {
+            (host.0.pacer).keep_log_for_archive(database, archiver.keeps_log_from());
+            tokio::time::sleep(UPDATE_KEPT_LOG_EVERY).await;
+        }
+    };
+    tokio::select! {
+        never = archiver.run() => match never {},
+        () = keep_log => {}
+    }
+}
+
 /// Gives each of the node's copies an archiver.
 async fn follow_copies(host: Host, settings: Settings) {
     let archive = host.0.archive.get().expect("it has just been set");
@@ -383,7 +401,7 @@ async fn follow_copies(host: Host, settings: Settings) {
                     let archiver = Archiver::new(history, id, host.identity(id), live, settings);
                     let archiver = Arc::new(archiver);
                     archive.archivers.lock().insert(id, archiver.clone());
-                    tasks.insert(id, tokio::spawn(async move { archiver.run().await }));
+                    tasks.insert(id, tokio::spawn(run_archiver(host.clone(), id, archiver)));
                 }
                 (false, true) => {
                     archive.archivers.lock().remove(&id);
