@@ -84,7 +84,7 @@ impl Tree {
         let mut page = path.leaf;
         for &parent in path.turns().iter().rev() {
             let unlinked = if Node::read(pages, page)?.count() == indexes.len() {
-                space::free(pages, Extent::single(page))?;
+                free_node(pages, page)?;
                 parent.index
             } else {
                 remove_entries(pages, page, indexes)?;
@@ -112,7 +112,7 @@ impl Tree {
                 _ => return Ok(()),
             };
             *pages.overwrite(self.root)? = payload;
-            space::free(pages, Extent::single(page))?;
+            free_node(pages, page)?;
         }
     }
 }
@@ -196,5 +196,11 @@ fn move_entries(
         node.insert(position, (first_key.take().unwrap_or(key), value))?;
     }
     node.set_run_position(0);
-    space::free(pages, Extent::single(from))
+    free_node(pages, from)
+}
+
+/// It is zeroed, or its entries could be read there after they have been deleted.
+fn free_node(pages: &mut (impl WritePages + ?Sized), page: PageId) -> Result<()> {
+    pages.overwrite(page)?;
+    space::free(pages, Extent::single(page))
 }

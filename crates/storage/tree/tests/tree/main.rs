@@ -1,4 +1,5 @@
 mod btree;
+mod erasing;
 mod garbage;
 mod memory;
 mod ownership;
