@@ -1,6 +1,7 @@
 //! `candor restore`: the files of a new cluster, from an archive alone. And `candor user restore`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -9,7 +10,7 @@ use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
-use candor_mail::Address;
+use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
 use candor_process::say;
 use candor_replica::NodeId;
@@ -80,6 +81,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     _ = std::fs::remove_dir_all(&unfinished);
     let identity = restore(&history, &options, &unfinished).await;
     let identity = identity.inspect_err(|_| _ = std::fs::remove_dir_all(&unfinished))?;
+    await_next_lift_step().await;
     for entry in std::fs::read_dir(&unfinished)? {
         let entry = entry?;
         std::fs::rename(entry.path(), dir.join(entry.file_name()))?;
@@ -95,6 +97,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         false => say("restored. docs/operating/archive.md says how to put it on those hosts"),
     }
     Ok(())
+}
+
+/// The next restore knows nothing of this one, so only the clock can give it higher UIDVALIDITYs.
+async fn await_next_lift_step() {
+    let step_ms = u64::from(LIFT_STEP_SECONDS) * 1000;
+    tokio::time::sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
 }
 
 async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {

@@ -26,7 +26,7 @@ pub use api::*;
 pub use candor_tree::space::next_free_pages;
 pub use database::{Clock, Database, NodeShares, Output, Ticket};
 pub use folder::skips::{SKIPPED_UIDS, may_have_skipped};
-pub use folder::validity::lift as uid_validity_lift;
+pub use folder::validity::{LIFT_STEP_SECONDS, lift as uid_validity_lift};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
 pub use offline::{Offline, Unanswered};

@@ -17,10 +17,14 @@ use crate::job::Result;
 use crate::schema::{FolderState, Listing};
 use crate::{Address, Answer, UidValidity};
 
+/// A timeline's epoch follows the clock. So two that begin from one state within the same step of so
+/// many seconds have the same lift.
+pub const LIFT_STEP_SECONDS: u32 = 8;
+
 /// Timelines are `Epoch::TIMELINE_GAP` apart, so this leaves each of them 524,288 values for an
 /// address. It takes an eighth of all values at most, and the rest are free for transfers.
 pub fn lift(timeline: Epoch) -> u32 {
-    timeline.0 / 8
+    timeline.0 / LIFT_STEP_SECONDS
 }
 
 impl Listing {
