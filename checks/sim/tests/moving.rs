@@ -102,6 +102,8 @@ fn two_whole_copies_wait_beside_two_empty_ones_after_a_restore_in_a_move() {
         cluster.restore_coordinator_visibly();
         all.into_iter().for_each(|node| cluster.start(node));
         assert!(!cluster.run_until(30 * second, |it| it.active().is_some()));
+        let waiting = cluster.status(active).unwrap().waiting.unwrap();
+        assert_eq!(waiting.reason, candor_replica::WaitReason::NewFolders);
         assert!(cluster.has_files(active));
     }
 }
