@@ -37,6 +37,8 @@ pub enum Command {
         #[arg(long)]
         without_archive: bool,
     },
+    /// Put back the mail that only a copy in `set-aside` has
+    PutBack(super::put_back::Arguments),
     /// Say that no account is missing after a forced activation or a restore. Until then, mail for
     /// unknown addresses gets "try again" and does not bounce
     ConfirmAccounts {
@@ -64,6 +66,7 @@ impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let (mut databases, all, request) = match self {
             Self::Move(arguments) => return arguments.run(client).await,
+            Self::PutBack(arguments) => return arguments.run(client).await,
             Self::ConfirmAccounts { databases, .. } => {
                 return super::doubt::confirm(client, databases).await;
             }
@@ -212,7 +215,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
             notes.extend(copy.set_aside.iter().map(|path| {
                 format!(
                     "{place}: {path} may hold mail that the database gave up. See `candor \
-                     incidents`, then move it elsewhere."
+                     incidents` and `candor database put-back`, then move it elsewhere."
                 )
             }));
         }

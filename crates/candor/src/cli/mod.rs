@@ -18,6 +18,7 @@ mod members;
 pub mod migrate;
 mod moves;
 mod node;
+mod put_back;
 mod quarantine;
 pub mod restore;
 pub mod status;

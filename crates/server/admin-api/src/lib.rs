@@ -87,6 +87,10 @@ impl Admin {
                 post(quarantine::give_up_accounts),
             )
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
+            .route(
+                "/v1/databases/{id}/set-aside",
+                get(user_restore::set_aside::list).post(user_restore::set_aside::run),
+            )
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
             .route("/v1/databases/{id}/preferred", put(switchover::prefer))

@@ -7,6 +7,7 @@
 
 mod fenced;
 mod reader;
+pub mod set_aside;
 #[cfg(test)]
 mod tests;
 
@@ -165,12 +166,7 @@ async fn restore(
         let stand_in = stand_ins.get(&folder.id.0);
         same.or_else(|| present.folders.iter().find(|it| Some(&it.id) == stand_in))
     };
-    let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
-    let homes = BTreeMap::from_iter(
-        old.folders
-            .iter()
-            .filter_map(|it| Some((it.id.0, *ids.get(&as_it_is_now(it).unwrap_or(it).name)?))),
-    );
+    let homes = homes(&old, &present, as_it_is_now);
     let gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
@@ -197,23 +193,9 @@ async fn restore(
             }
         };
         for message in messages {
-            let target = Target {
-                account: user.clone(),
-                incarnation: None,
-                folder: name.clone(),
-                prefix: Bytes::new(),
-                flags: message.flags.clone(),
-                date: message.date,
-                watch: None,
-            };
-            let mut intake = Intake::new(service.clone(), budget.clone(), vec![target]);
-            let mut offset = 0;
-            while offset < message.bytes {
-                let piece = intake.wait_for(then.piece(message, offset)).await?;
-                intake.write(&piece).await;
-                offset += piece.len() as u64;
-            }
-            if let Some(Err(refusal)) = intake.finish().await.pop() {
+            if let Err(refusal) =
+                put_back(&service, &budget, (&user, name), &mut then, message).await?
+            {
                 return Err(ApiError::Archive(format!(
                     "{refusal}. {} messages are back so far; run this again for the rest",
                     done.messages
@@ -245,6 +227,44 @@ async fn restore(
         }
     }
     Ok(done)
+}
+
+/// The present id of the folder into which each old one is restored, if that exists.
+fn homes<'i>(
+    old: &'i Inventory,
+    present: &'i Inventory,
+    as_it_is_now: impl Fn(&'i Folder) -> Option<&'i Folder>,
+) -> BTreeMap<u32, u32> {
+    let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
+    let home = |it: &'i Folder| Some((it.id.0, *ids.get(&as_it_is_now(it).unwrap_or(it).name)?));
+    old.folders.iter().filter_map(home).collect()
+}
+
+/// The outer error is for reading the message, and the inner one for saving it.
+async fn put_back(
+    service: &Fenced,
+    budget: &Budget,
+    (user, folder): (&Address, &str),
+    then: &mut Reader<'_>,
+    message: &Message,
+) -> Result<Result<(), Refusal>, ApiError> {
+    let target = Target {
+        account: user.clone(),
+        incarnation: None,
+        folder: folder.to_owned(),
+        prefix: Bytes::new(),
+        flags: message.flags.clone(),
+        date: message.date,
+        watch: None,
+    };
+    let mut intake = Intake::new(service.clone(), budget.clone(), vec![target]);
+    let mut offset = 0;
+    while offset < message.bytes {
+        let piece = intake.wait_for(then.piece(message, offset)).await?;
+        intake.write(&piece).await;
+        offset += piece.len() as u64;
+    }
+    Ok(intake.finish().await.pop().transpose().map(drop))
 }
 
 /// Empty folders must not take an account's last places. A parent stays ahead of its child, which

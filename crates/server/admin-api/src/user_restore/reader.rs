@@ -1,4 +1,4 @@
-//! One account, as it is now or as the archive has it.
+//! One account, as it is now, or as the archive or a set-aside copy has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +10,7 @@ use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query,
 use candor_mail::{Uid, UidSet, Unanswered};
 use candor_store::Epoch;
 
+use super::set_aside::OpenCopy;
 use crate::ApiError;
 
 const MAX_LISTING_ROUNDS: usize = 64;
@@ -19,6 +20,7 @@ const UNFINISHED: &str = "at that time the account was in the middle of a long c
 pub(super) enum Reader<'a> {
     Now(&'a Host, &'a Address),
     Then(Box<(Snapshot, Offline)>, &'a Address),
+    SetAside(&'a mut OpenCopy, &'a Address),
     #[cfg(test)]
     Local(&'a mut (dyn FnMut(Query) -> Answer + Send)),
 }
@@ -55,6 +57,7 @@ impl Reader<'_> {
         };
         let ((snapshot, pages), request) = match self {
             Self::Now(host, address) => return Ok(host.call(request(address)).await?.answer),
+            Self::SetAside(copy, address) => return copy.query(&request(address), &query).await,
             Self::Then(then, address) => (&mut **then, request(address)),
             #[cfg(test)]
             Self::Local(answer) => return Ok(answer(query)),
@@ -90,7 +93,7 @@ impl Reader<'_> {
             }
             has_all &= self.forget_moved(&mut messages, &new, &folders).await?;
             messages.append(&mut new);
-            if has_all || matches!(self, Self::Then(..)) {
+            if has_all || matches!(self, Self::Then(..) | Self::SetAside(..)) {
                 return Ok(Inventory {
                     names,
                     folders,

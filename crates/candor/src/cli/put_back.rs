@@ -1,0 +1,109 @@
+//! `candor database put-back`.
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use candor_admin_api::user_restore::set_aside::{
+    AccountReport, PutBack, PutBackReport, SetAsideCopies,
+};
+use candor_mail::Address;
+use candor_process::say;
+
+use super::client::Client;
+use super::words::{count, name_nodes};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The messages get new UIDs. Nothing is removed, and it can safely be run twice."
+)]
+pub struct Arguments {
+    /// The database's number
+    database: u32,
+    /// Only this account
+    #[arg(long, value_name = "ADDRESS")]
+    user: Option<Address>,
+    /// Show what would be put back, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Also put back older messages, which the database had too and has deleted or given up since
+    // Recovers a message that was given up for a lost page. Off, since most such mail was deleted on
+    // purpose. Give it with --user. Nothing was measured: journal/putting-mail-back.md.
+    #[arg(long)]
+    with_deleted: bool,
+    /// The account was added since, but for the same person
+    // Fills an account that had to be made again. Off, since the address may have a new owner. Give
+    // it once you know that it is one person. Nothing was measured: journal/putting-mail-back.md.
+    #[arg(long, requires = "user")]
+    same_owner: bool,
+}
+
+impl Arguments {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        let id = self.database.to_string();
+        let path = ["databases", &id, "set-aside"];
+        let SetAsideCopies { copies, silent } = client.read(&path, &()).await?;
+        if !silent.is_empty() {
+            say(format_args!(
+                "Not asked, for want of an answer: {}",
+                name_nodes(&silent)
+            ));
+        }
+        ensure!(
+            !copies.is_empty(),
+            "no node that answers has set aside a copy of database {id}"
+        );
+        let (mut messages, mut problems) = (0, 0);
+        for copy in copies {
+            say(format_args!("From {}, on node {}:", copy.path, copy.node));
+            let mut order = PutBack {
+                copy,
+                user: self.user.clone(),
+                after: None,
+                dry_run: self.dry_run,
+                with_deleted: self.with_deleted,
+                same_owner: self.same_owner,
+            };
+            loop {
+                let report = client.run_chore_with(&path, &order).await;
+                let PutBackReport { accounts, next } = match report {
+                    Ok(report) => report,
+                    // The other copies may still be read.
+                    Err(error) => {
+                        problems += 1;
+                        break say(format_args!("  PROBLEM: {error:#}"));
+                    }
+                };
+                for account in &accounts {
+                    say(describe(account));
+                    messages += account.messages;
+                    problems += u64::from(account.problem.is_some());
+                }
+                order.after = next;
+                if order.after.is_none() {
+                    break;
+                }
+            }
+        }
+        let verb = if self.dry_run { "Would put" } else { "Put" };
+        say(format_args!("{verb} back {}", count(messages, "message")));
+        ensure!(
+            problems == 0,
+            "some mail is not back, so keep the copies: see each PROBLEM above"
+        );
+        Ok(())
+    }
+}
+
+fn describe(account: &AccountReport) -> String {
+    let (messages, bytes) = (count(account.messages, "message"), ByteSize(account.bytes));
+    let mut line = format!("  {}: {messages} ({bytes})", account.address);
+    if account.deleted > 0 {
+        line += &format!("; {} left out as deleted since", account.deleted);
+    }
+    if account.failed > 0 {
+        line += &format!("; {} could not be read", account.failed);
+    }
+    if let Some(problem) = &account.problem {
+        line += &format!("; PROBLEM: {problem}");
+    }
+    line
+}

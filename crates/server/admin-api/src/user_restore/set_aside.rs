@@ -1,0 +1,298 @@
+//! `/v1/databases/<id>/set-aside`: puts back the mail that only a set-aside copy has.
+//!
+//! It only adds messages, and the folders that they need. Like a restore from the archive it doubles
+//! none, so it can be run again.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_mail::{Address, Answer, Offline, Operation, Query, Refusal, Request, Uid, Unanswered};
+use candor_protocol::intake::Budget;
+use candor_replica::NodeId;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::fenced::Fenced;
+use super::reader::{Inventory, Message, Reader, unexpected};
+use super::{ONE_AT_A_TIME, create_folder, find_again, find_gone, homes, is_in, put_back};
+use super::{those_with_mail_first, uses_of};
+use crate::error::parse_body;
+use crate::{Admin, ApiError, Shared};
+
+const ACCOUNTS_A_REQUEST: usize = 100;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SetAsideCopy {
+    pub node: NodeId,
+    pub path: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SetAsideCopies {
+    pub copies: Vec<SetAsideCopy>,
+    /// They may have more.
+    pub silent: Vec<NodeId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PutBack {
+    pub copy: SetAsideCopy,
+    /// Only this account. Without it, the next few after `after`.
+    pub user: Option<Address>,
+    pub after: Option<Address>,
+    #[serde(default)]
+    pub dry_run: bool,
+    /// Also the messages that the database had too, and has lost or deleted since.
+    #[serde(default)]
+    pub with_deleted: bool,
+    /// The operator vouches that an account which was added since is the same person's.
+    #[serde(default)]
+    pub same_owner: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PutBackReport {
+    /// Those with anything to tell.
+    pub accounts: Vec<AccountReport>,
+    /// The `after` of the next request, unless this was the last.
+    pub next: Option<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AccountReport {
+    pub address: Address,
+    pub messages: u64,
+    pub bytes: u64,
+    /// Left out for want of `with_deleted`.
+    pub deleted: u64,
+    pub failed: u64,
+    /// The first, if there were several.
+    pub problem: Option<String>,
+}
+
+pub(crate) async fn list(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+) -> Result<Json<SetAsideCopies>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    let ask = async |&node| (node, host.set_aside_copies(node, database).await);
+    let mut found = SetAsideCopies::default();
+    for (node, paths) in join_all(host.nodes().iter().map(ask)).await {
+        found.silent.extend(paths.is_none().then_some(node));
+        (found.copies).extend(
+            paths
+                .into_iter()
+                .flatten()
+                .map(|path| SetAsideCopy { node, path }),
+        );
+    }
+    Ok(Json(found))
+}
+
+pub(crate) async fn run(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<PutBackReport>, ApiError> {
+    let (database, order): (_, PutBack) = (admin.database(id)?, parse_body(&body)?);
+    admin.node(order.copy.node.0)?;
+    let _turn = ONE_AT_A_TIME.lock().await;
+    let mut copy = OpenCopy::new(admin.host(), database, &order.copy).await?;
+    let addresses = match &order.user {
+        Some(user) if admin.host().database_of(user) != database => {
+            let its = admin.host().database_of(user);
+            return Err(ApiError::BadRequest(format!(
+                "{user} belongs to database {its}"
+            )));
+        }
+        Some(user) => vec![user.clone()],
+        None => copy.accounts(order.after.clone()).await?,
+    };
+    let next = addresses.last().filter(|_| order.user.is_none()).cloned();
+    let mut accounts = Vec::new();
+    for address in addresses {
+        let mut report = AccountReport {
+            address,
+            messages: 0,
+            bytes: 0,
+            deleted: 0,
+            failed: 0,
+            problem: None,
+        };
+        if let Err(error) = put_back_account(&admin, &mut copy, &order, &mut report).await {
+            report.problem = Some(error.to_string());
+        }
+        if report.messages + report.deleted > 0 || report.problem.is_some() {
+            accounts.push(report);
+        }
+    }
+    Ok(Json(PutBackReport { accounts, next }))
+}
+
+async fn put_back_account(
+    admin: &Admin,
+    copy: &mut OpenCopy,
+    order: &PutBack,
+    report: &mut AccountReport,
+) -> Result<(), ApiError> {
+    let user = &report.address.clone();
+    let (mut then, mut now) = (
+        Reader::SetAside(copy, user),
+        Reader::Now(admin.host(), user),
+    );
+    let was = match then.ask(Query::FirstIncarnation).await {
+        Ok(Answer::Account(_, was)) => was,
+        // Another copy may have it.
+        Err(ApiError::Refused(Refusal::NoSuchAccount)) => return Ok(()),
+        other => return Err(other.err().unwrap_or_else(unexpected)),
+    };
+    let old = then.inventory().await?;
+    if old.messages.is_empty() {
+        return Ok(());
+    }
+    let refuse = |why: &str| {
+        let count = old.messages.len();
+        Err(ApiError::BadRequest(format!(
+            "its messages, {count} in all, were left out: {why}"
+        )))
+    };
+    // Whose the account is counts only if it was asked after the account was pinned down.
+    let service = match Fenced::new(&admin.service, user).await {
+        Err(Refusal::NoSuchAccount | Refusal::AccountsInDoubt) => {
+            return refuse(
+                "there is no such account now. If there should be, add it, and give --same-owner",
+            );
+        }
+        service => service?,
+    };
+    let Answer::Account(_, is) = now.ask(Query::FirstIncarnation).await? else {
+        return Err(unexpected());
+    };
+    let is_made_anew = (was.inbox(), was.timeline()) != (is.inbox(), is.timeline());
+    if is_made_anew && !order.same_owner {
+        return refuse(
+            "the account was added since, and may be another person's. If not, give --same-owner",
+        );
+    }
+    if !order.dry_run {
+        service.begin(user).await?;
+    }
+    let present = now.inventory().await?;
+    // The two histories may have given one id to different folders.
+    let as_it_is_now = |it| find_again(it, &old, &present, false).filter(|_| !is_made_anew);
+    let homes = homes(&old, &present, as_it_is_now);
+    let mut gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
+    if !order.with_deleted && !is_made_anew {
+        let shared = last_shared_uids(&old, &present);
+        let was_shared = |it: &mut &Message| shared.get(&it.folder.0) > Some(&it.uid);
+        report.deleted = gone.extract_if(.., was_shared).count() as u64;
+    }
+    let budget = Budget::default();
+    for folder in those_with_mail_first(&old.folders, &gone) {
+        let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
+        if !messages.is_empty() && !order.dry_run && as_it_is_now(folder).is_none() {
+            let uses = uses_of(folder, &old, &present, is_made_anew);
+            create_folder(&service, user, folder, uses, &old, false).await?;
+        }
+        let place = (user, as_it_is_now(folder).unwrap_or(folder).name.as_str());
+        for message in messages {
+            // A message that cannot be read must not hold back the others.
+            if !order.dry_run {
+                match put_back(&service, &budget, place, &mut then, message).await {
+                    Ok(saved) => saved?,
+                    Err(error) => {
+                        report.failed += 1;
+                        report.problem.get_or_insert(error.to_string());
+                        continue;
+                    }
+                }
+            }
+            (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
+        }
+    }
+    Ok(())
+}
+
+/// For each folder, the highest UID that was given out before the histories parted, as far as their
+/// messages show. UIDs rise, so the database once had all below it, and what it lacks was deleted.
+fn last_shared_uids(old: &Inventory, present: &Inventory) -> BTreeMap<u32, Uid> {
+    let (mut shared, mut parted) = (BTreeMap::new(), None);
+    for (place @ &(folder, uid), message) in &old.messages {
+        if parted == Some(folder) {
+            continue;
+        }
+        if is_in(present, message) {
+            shared.insert(folder, uid);
+        } else if present.messages.contains_key(place) {
+            // After two messages with one UID, any that look alike do so by chance.
+            parted = Some(folder);
+        }
+    }
+    shared
+}
+
+/// Reads a set-aside copy, on whichever node it lies.
+pub(super) struct OpenCopy {
+    host: Host,
+    database: DatabaseId,
+    copy: SetAsideCopy,
+    pages: Offline,
+}
+
+impl OpenCopy {
+    async fn new(host: &Host, database: DatabaseId, copy: &SetAsideCopy) -> Result<Self, ApiError> {
+        let read = host
+            .read_set_aside(copy.node, database, &copy.path, &[])
+            .await;
+        let (timeline, _) = read.map_err(ApiError::Archive)?;
+        Ok(Self {
+            host: host.clone(),
+            database,
+            copy: copy.clone(),
+            pages: Offline::new(timeline),
+        })
+    }
+
+    pub async fn query(&mut self, request: &Request, query: &Query) -> Result<Answer, ApiError> {
+        let SetAsideCopy { node, path } = &self.copy;
+        loop {
+            let problem = match self.pages.query(request, query) {
+                Ok(reply) => return Ok(reply.answer),
+                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
+                Err(Unanswered::Needs(wanted)) => {
+                    let read = self
+                        .host
+                        .read_set_aside(*node, self.database, path, &wanted)
+                        .await;
+                    self.pages.load(read.map_err(ApiError::Archive)?.1);
+                    continue;
+                }
+                Err(Unanswered::Unfinished) => {
+                    "the copy ends amid a long change of this account".to_owned()
+                }
+                Err(Unanswered::Broken(problem)) => problem,
+            };
+            return Err(ApiError::Archive(problem));
+        }
+    }
+
+    async fn accounts(&mut self, after: Option<Address>) -> Result<Vec<Address>, ApiError> {
+        let query = Query::Accounts { after };
+        let request = Request {
+            account: "anyone@invalid".parse().expect("a sound address"),
+            incarnation: None,
+            operation: Operation::Query(query.clone()),
+            watch: None,
+        };
+        let Answer::Accounts(mut accounts) = self.query(&request, &query).await? else {
+            return Err(unexpected());
+        };
+        accounts.truncate(ACCOUNTS_A_REQUEST);
+        Ok(accounts)
+    }
+}
