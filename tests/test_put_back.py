@@ -3,9 +3,9 @@
 import contextlib
 
 from harness import mail
+from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
-from harness.case import ClusterCase
 from harness.system import in_parallel, wait_until
 from test_moves import Moves
 
@@ -75,7 +75,6 @@ class PutBack(SetAsideCase):
         self.assertIn("1 left out as deleted since", shown)
         self.assertEqual(self.bodies(ANN), [kept, since])
         said = self.succeed("database put-back", 0)
-        print(said)
         self.assertIn("Put back 3 messages", said)
         self.assertIn("Put back 0 messages", self.succeed("database put-back", 0))
         self.assertEqual(self.bodies(ANN), [kept, since, *lost])
@@ -135,9 +134,14 @@ class Repair(SetAsideCase):
         root.unlink()
         self.cluster.wait_healthy()
         self.cluster.checkpoint()
+        # So that no cache has the page.
+        for node in self.cluster.others(old):
+            node.kill()
         for node in self.cluster.others(old):
             pages = Pages(node, 0)
             pages.put({sorted(holding(pages.all(), [message]))[2]: bytes(PAGE_BYTES)})
+            node.start()
+        self.cluster.wait_healthy()
         self.cluster.command("verify", 0)
         wait_until(lambda: "set aside" in self.cluster.command("incidents").stdout, "the repair")
         [body] = new.imap(ANN).bodies().values()
