@@ -213,6 +213,6 @@ impl WritePages for Transaction<'_> {
     }
 
     fn is_pending(&self, page: PageId) -> bool {
-        self.view.pager.pending.contains(page.0)
+        self.view.pager.states.pending().contains(page.0)
     }
 }

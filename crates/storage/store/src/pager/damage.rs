@@ -10,8 +10,6 @@ use crate::page::{self, Rejected};
 use crate::sabotage::Sabotage;
 use crate::{Damage, Lsn, PAGE_BYTES, PageFault, PageId, VerifiedPage};
 
-const MAX_OUTDATED_IMAGES: usize = 256;
-
 pub(super) struct Damaged {
     fault: PageFault,
     /// The latest changes, as far as memory allows. They bring a slightly old patch up to date.
@@ -40,12 +38,12 @@ pub enum Patched {
 
 impl Pager {
     pub fn damage(&self, page: PageId) -> Option<&PageFault> {
-        self.damaged.get(&page).map(|damaged| &damaged.fault)
+        self.states.damaged(page).map(|damaged| &damaged.fault)
     }
 
     pub fn holds_back(&self, page: PageId) -> bool {
-        self.damaged
-            .get(&page)
+        self.states
+            .damaged(page)
             .is_some_and(|damaged| damaged.held_back.is_some())
     }
 
@@ -53,54 +51,41 @@ impl Pager {
     /// the log that this one lacks, and need only an image to start from.
     pub(super) fn keep_outdated(&mut self, page: PageId, damage: &Damage, image: Option<&Buffer>) {
         if let (&Damage::Stale { found }, Some(image)) = (damage, image)
-            && self.damaged.contains_key(&page)
+            && self.states.is_damaged(page)
             && let Ok(image) = VerifiedPage::check(image.clone(), self.stamp(page, found))
         {
-            self.outdated.insert(page, image);
-            if self.outdated.len() > MAX_OUTDATED_IMAGES {
-                // Pages are read again in rising order, so the next one has waited longest.
-                let next = self.outdated.range(PageId(page.0 + 1)..).next();
-                let oldest = next
-                    .or(self.outdated.first_key_value())
-                    .map(|(&page, _)| page);
-                self.outdated.remove(&oldest.expect("there are many"));
-            }
+            self.states.keep_outdated(page, image);
         }
     }
 
     /// It says which version it is, so a copy that gets it can only roll it forward.
     pub fn outdated(&self, page: PageId) -> Option<&VerifiedPage> {
-        self.outdated.get(&page)
+        self.states.outdated(page)
     }
 
     pub(super) fn redo_of(&self, page: PageId) -> Option<&Redo> {
-        (self.backlog.get(page)).or_else(|| Some(&self.damaged.get(&page)?.recent))
-    }
-
-    fn take_damaged(&mut self, page: PageId) -> Option<Damaged> {
-        let damaged = self.damaged.remove(&page)?;
-        self.damaged_bytes -= damaged.memory_bytes();
-        Some(damaged)
+        (self.backlog.get(page)).or_else(|| Some(&self.states.damaged(page)?.recent))
     }
 
     /// What is kept for a damaged page only makes its repair likelier, so it goes when memory is short.
     fn put_damaged(&mut self, mut damaged: Damaged) {
-        let room = self.config.backlog_bytes.saturating_sub(self.damaged_bytes);
+        let room = self
+            .config
+            .backlog_bytes
+            .saturating_sub(self.states.damaged_bytes());
         if damaged.memory_bytes() > room.min(2 * MAX_REDO_BYTES) {
             damaged.recent = Redo::new(OnDisk::Bad, None);
             damaged.held_back.take_if(|_| room < PAGE_BYTES);
         }
-        self.damaged_bytes += damaged.memory_bytes();
-        self.damaged.insert(damaged.fault.page, damaged);
+        self.states.put_damaged(damaged.fault.page, damaged);
     }
 
     pub(super) fn mark_damaged(&mut self, fault: PageFault) {
         let page = fault.page;
-        self.pending.insert(page.0);
         if self.owed.remove(&page).is_some() {
             self.defaulted.insert(page.0);
         }
-        let damaged = match self.take_damaged(page) {
+        let damaged = match self.states.take_damaged(page) {
             Some(damaged) => Damaged { fault, ..damaged },
             None => Damaged {
                 fault,
@@ -114,17 +99,14 @@ impl Pager {
     /// Ends a page's damage, with its current image or because the disk turns out to hold that.
     /// The image is written like any other, so the map notices if that write is lost too.
     pub(super) fn heal(&mut self, page: PageId, image: Option<VerifiedPage>, out: &mut Outbox) {
-        self.take_damaged(page);
-        self.reached.remove(&page);
-        self.outdated.remove(&page);
+        self.states.heal(page);
         self.backlog.take(page);
-        self.pending.remove(page.0);
         // The disk is likely to lose this write too, so readers must find the page in memory.
         if let Some(image) = &image
-            && self.unconfirmed.rejected().contains(page.0)
+            && self.states.rejected().contains(page.0)
         {
             self.cache.insert(page, image.clone());
-            self.unconfirmed.keep_image(page, image);
+            self.states.keep_image(page, image);
         }
         let mut redo = Redo::new(OnDisk::Bad, image);
         redo.due = true;
@@ -141,7 +123,7 @@ impl Pager {
         out: &mut Outbox,
     ) {
         let (page, wanted) = (change.page, self.wanted(change.page));
-        let mut damaged = self.take_damaged(page).expect("the caller looked");
+        let mut damaged = self.states.take_damaged(page).expect("the caller looked");
         damaged.recent.push(change);
         if let Damage::Ahead { found } = damaged.fault.damage
             && found >= wanted.version
@@ -151,7 +133,7 @@ impl Pager {
             }
             // The log has reached what the disk once held. Only a read shows that it still does.
             // Later changes go to the backlog, which drops none: this may be the only image left.
-            self.reached.insert(page);
+            self.states.note_reached(page);
             self.healed.push(page);
             self.load(&[page], Purpose::Job, out);
             return;
@@ -167,7 +149,7 @@ impl Pager {
     }
 
     pub fn patch(&mut self, page: PageId, bytes: &[u8], out: &mut Outbox) -> Patched {
-        if !self.pending.contains(page.0) {
+        if !self.states.pending().contains(page.0) {
             return Patched::NotNeeded;
         }
         if let Err(damage) = page::identify(bytes, self.config.identity, page) {
@@ -217,10 +199,10 @@ impl Pager {
     }
 
     fn hold_back(&mut self, page: PageId, found: Lsn, image: Buffer) -> Patched {
-        let has_room = self.damaged_bytes + PAGE_BYTES <= self.config.backlog_bytes;
+        let has_room = self.states.damaged_bytes() + PAGE_BYTES <= self.config.backlog_bytes;
         if has_room
             && self.can_reach(found)
-            && let Some(mut damaged) = self.take_damaged(page)
+            && let Some(mut damaged) = self.states.take_damaged(page)
         {
             // The earliest patch is confirmed soonest. Taking each newer one could chase for ever.
             let earlier = (damaged.held_back.take())

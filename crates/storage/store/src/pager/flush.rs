@@ -138,9 +138,9 @@ impl Pager {
             {
                 self.owed.remove(&page);
             }
-            self.pending.remove(page.0);
+            self.states.end_pending(page);
             if self.config.reads_back {
-                self.unconfirmed.note_write(page);
+                self.states.note_write(page);
             }
             if let Some(mut redo) = self.backlog.take(page) {
                 redo.forget_through(version);
@@ -152,8 +152,8 @@ impl Pager {
 
     /// Syncs the repairs that have been written, so that they can be read back.
     pub fn sync_repairs(&mut self, out: &mut Outbox) {
-        if self.unconfirmed.wants_sync() {
-            self.unconfirmed.begin_sync();
+        if self.states.wants_sync() {
+            self.states.begin_sync();
             let file = self.config.file(FileKind::Pages);
             out.submit(Request::Sync { file }, Then::RepairsSynced);
         }

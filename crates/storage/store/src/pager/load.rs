@@ -32,7 +32,7 @@ impl Pager {
     pub fn is_busy(&self, page: PageId) -> bool {
         self.loading.contains(&page)
             || self.writing.contains_key(&page)
-            || self.unconfirmed.awaits_sync(page)
+            || self.states.awaits_sync(page)
             || (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
     }
 
@@ -96,7 +96,7 @@ impl Pager {
                 .ok_or_else(|| error.clone().unwrap_or(Damage::Truncated));
             self.loading.remove(&page);
             let result = self.examine(page, read, cut_short, out);
-            if self.reached.remove(&page) && !self.damaged.contains_key(&page) {
+            if self.states.settle_reached(page) {
                 out.push(Event::Repaired(page));
             }
             if let (Some(image), Purpose::Job | Purpose::Flush) = (&result.image, purpose) {
@@ -162,15 +162,10 @@ impl Pager {
             damage = Damage::Truncated;
         }
         let fault = self.fault(page, expected, damage);
-        if !self.damaged.contains_key(&page) {
-            let is_pending = self.pending.contains(page.0);
-            if !is_pending {
-                self.unconfirmed.note_fault(page);
-            }
-            out.push(match self.cut_off.remove(page.0) || !is_pending {
-                true => Event::Fault(fault.clone()),
-                false => Event::Missing(page),
-            });
+        match self.states.note_bad_read(page) {
+            Some(true) => out.push(Event::Fault(fault.clone())),
+            Some(false) => out.push(Event::Missing(page)),
+            None => {}
         }
         let in_memory = || self.assemble(page).filter(|_| !is_evidence);
         let image = redone.or_else(|| Some(in_memory()?.0));
@@ -193,12 +188,11 @@ impl Pager {
         on_disk: bool,
         out: &mut Outbox,
     ) -> Loaded {
-        if self.damaged.contains_key(&page) {
+        if self.states.is_damaged(page) {
             self.heal(page, None, out);
         }
         self.map.learn(page, &image);
-        self.pending.remove(page.0);
-        self.unconfirmed.confirm(page);
+        self.states.confirm(page);
         match self.backlog.take(page) {
             Some(_) if on_disk => drop(self.owed.remove(&page)),
             Some(redo) => self.backlog.put(page, redo),

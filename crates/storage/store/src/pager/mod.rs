@@ -6,7 +6,7 @@
 //! page or when it is written out. The cache merely remembers such images.
 //!
 //! A page whose image on disk failed its check, and cannot be rebuilt from memory, is *damaged*
-//! until a patch arrives or the page is overwritten.
+//! until a patch arrives or the page is overwritten. `states` has the table of all such states.
 
 mod backlog;
 mod damage;
@@ -15,7 +15,7 @@ mod load;
 mod redo;
 #[cfg(feature = "sabotage")]
 mod sabotaged;
-mod unconfirmed;
+mod states;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,11 +24,10 @@ use roaring::RoaringBitmap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use backlog::Backlog;
-use damage::Damaged;
 pub use damage::Patched;
 pub(crate) use load::Purpose;
 use redo::{OnDisk, Redo};
-use unconfirmed::Unconfirmed;
+use states::PageStates;
 
 use crate::VerifiedPage;
 use crate::cache::Tenant;
@@ -61,18 +60,7 @@ pub(crate) struct Pager {
     owed: BTreeMap<PageId, Position>,
     /// Owed pages that turned out to be damaged.
     defaulted: RoaringBitmap,
-    damaged: BTreeMap<PageId, Damaged>,
-    damaged_bytes: usize,
-    /// Whole but outdated images of some pages that no source has been able to repair.
-    outdated: BTreeMap<PageId, VerifiedPage>,
-    /// Pages that were ahead of the log until it caught up with them, and are being read again.
-    reached: FxHashSet<PageId>,
-    /// The damaged pages, and those that are probably out of date but have not been read yet.
-    pub pending: RoaringBitmap,
-    /// Those that are pending only because the page file ended before them at the start. Reading
-    /// one shows a fault of the disk.
-    cut_off: RoaringBitmap,
-    pub unconfirmed: Unconfirmed,
+    pub states: PageStates,
     /// Pages that stopped being damaged, for the jobs that wait on them.
     pub healed: Vec<PageId>,
     #[cfg(feature = "sabotage")]
@@ -96,13 +84,7 @@ impl Pager {
             flushes_in_flight: 0,
             owed: BTreeMap::new(),
             defaulted: RoaringBitmap::new(),
-            damaged: BTreeMap::new(),
-            damaged_bytes: 0,
-            outdated: BTreeMap::new(),
-            reached: FxHashSet::default(),
-            unconfirmed: Unconfirmed::new(image.unconfirmed | &image.pending),
-            pending: image.pending,
-            cut_off: RoaringBitmap::new(),
+            states: PageStates::new(image.pending, image.unconfirmed),
             healed: Vec::new(),
             #[cfg(feature = "sabotage")]
             unchecked: FxHashMap::default(),
@@ -119,9 +101,7 @@ impl Pager {
             return;
         }
         let beyond = self.map.entries(PageId(first)).map(|(page, _)| page.0);
-        self.cut_off = RoaringBitmap::from_iter(beyond) - &self.pending;
-        self.pending |= &self.cut_off;
-        self.unconfirmed = Unconfirmed::new(self.unconfirmed.pages() | &self.cut_off);
+        self.states.note_cut_off(beyond.collect());
     }
 
     fn stamp(&self, page: PageId, version: Lsn) -> Stamp {
@@ -178,7 +158,7 @@ impl Pager {
                     self.cache.favour(change.page);
                 }
             }
-            if self.damaged.contains_key(&change.page) {
+            if self.states.is_damaged(change.page) {
                 self.apply_to_damaged(change, image, out);
             } else {
                 self.add_to_backlog(change, recovered);
@@ -201,7 +181,7 @@ impl Pager {
             };
             Redo::new(on_disk(before), None)
         });
-        if change.fresh && self.pending.remove(page.0) {
+        if change.fresh && self.states.end_pending(page) {
             (redo.on_disk, redo.due) = (OnDisk::Bad, true);
         }
         // A body is written once, so nothing is gained by waiting, and its last page would split the
@@ -236,7 +216,7 @@ impl Pager {
             return Some((VerifiedPage::blank(), false));
         }
         let is_current = |image: &&VerifiedPage| image.version().position == position;
-        let spare = self.unconfirmed.images().get(&page).filter(is_current);
+        let spare = self.states.images().get(&page).filter(is_current);
         let cached = match spare.cloned().or(cached) {
             Some(image) if image.version().position == position => return Some((image, false)),
             other => other,
@@ -252,7 +232,7 @@ impl Pager {
         MapImage {
             map: self.map.clone(),
             point: self.applied,
-            pending: self.pending.clone(),
+            pending: self.states.pending().clone(),
             unconfirmed: RoaringBitmap::new(),
         }
     }
@@ -267,21 +247,15 @@ impl Pager {
             .map(|(page, _)| page.0)
             .collect();
         behind.extend(self.backlog.pages().map(|page| page.0));
-        behind |= &self.pending;
+        behind |= self.states.pending();
         behind.optimize();
         behind
     }
 
     pub fn check_invariants(&self) {
         assert_eq!(self.map.digest(), self.applied.digest, "I2");
-        assert!(self.pending.is_subset(self.unconfirmed.pages()));
-        self.unconfirmed.check_invariants();
+        self.states.check_invariants();
         self.backlog.check_invariants();
-        for page in self.damaged.keys() {
-            assert!(self.pending.contains(page.0), "damaged pages are pending");
-        }
-        let damaged_bytes = self.damaged.values().map(Damaged::memory_bytes).sum();
-        assert_eq!(self.damaged_bytes, damaged_bytes);
         for page in self.writing.keys() {
             assert!(
                 !self.loading.contains(page),

@@ -204,7 +204,7 @@ impl Store {
             unreachable!("checked above");
         };
         image.pending |= unwritten;
-        image.unconfirmed = self.pager.unconfirmed.pages() - &image.pending;
+        image.unconfirmed = self.pager.states.unconfirmed() - &image.pending;
         image.unconfirmed.optimize();
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();

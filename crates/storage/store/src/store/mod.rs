@@ -256,7 +256,7 @@ impl Store {
                     }
                 }
             }
-            Then::RepairsSynced => self.pager.unconfirmed.end_sync(),
+            Then::RepairsSynced => self.pager.states.end_sync(),
             Then::PagesWritten { first, count } => self.pager.written(first, count),
             Then::LogBlockRead(block) => {
                 let bytes = match result {
@@ -370,7 +370,7 @@ impl Store {
                 || self.map_read_back.is_paused()
                 || !self.out.is_drained()
                 || self.pager.has_due_pages()
-                || self.pager.unconfirmed.wants_sync())
+                || self.pager.states.wants_sync())
     }
 
     /// Runs the store's I/O on this thread until it has none, and returns its other events.

@@ -15,27 +15,27 @@ use crate::{EpochId, PageFault, PageId, Position, ReadId, Record, VerifiedPage, 
 impl Store {
     /// The pages that are damaged, or probably out of date. Reading one settles which.
     pub fn pending(&self) -> &RoaringBitmap {
-        &self.pager.pending
+        self.pager.states.pending()
     }
 
     /// The pages that were bad or missing, and have not been read right from this disk since.
     pub fn unconfirmed(&self) -> &RoaringBitmap {
-        self.pager.unconfirmed.pages()
+        self.pager.states.unconfirmed()
     }
 
     /// The unconfirmed pages whose repair this disk has lost twice.
     pub fn rejected(&self) -> &RoaringBitmap {
-        self.pager.unconfirmed.rejected()
+        self.pager.states.rejected()
     }
 
     /// Whether this copy has each page, or else the log that is needed to write it again.
     pub fn is_complete(&self) -> bool {
-        self.pager.unconfirmed.at_risk().is_empty() && !self.is_seeding()
+        self.pager.states.at_risk().is_empty() && !self.is_seeding()
     }
 
     /// The log cannot be counted on to rebuild this bad page, so the copy is not complete.
     pub fn mark_at_risk(&mut self, page: PageId) {
-        self.pager.unconfirmed.mark_at_risk(page);
+        self.pager.states.mark_at_risk(page);
     }
 
     pub fn damage(&self, page: PageId) -> Option<&PageFault> {
@@ -64,11 +64,7 @@ impl Store {
         let busy: Vec<_> =
             (pages.extract_if(.., |page| !can_read || self.pager.is_busy(*page))).collect();
         self.pager.load(&pages, Purpose::Inspect(id), &mut self.out);
-        if can_read
-            && busy
-                .iter()
-                .any(|&page| self.pager.unconfirmed.awaits_sync(page))
-        {
+        if can_read && busy.iter().any(|&page| self.pager.states.awaits_sync(page)) {
             self.pager.sync_repairs(&mut self.out);
         }
         self.inspections.insert(id, pages.len());
@@ -176,7 +172,7 @@ impl Store {
     /// The newest image of the page that is kept outside the page file.
     fn spare_image(&self, page: PageId) -> Option<&VerifiedPage> {
         let images = [
-            self.pager.unconfirmed.images().get(&page),
+            self.pager.states.images().get(&page),
             self.segments.image(page),
         ];
         images.into_iter().flatten().max_by_key(|it| it.version())

@@ -180,7 +180,7 @@ impl Store {
         if !segment.is_of_images() && self.is_map_lost(segment.end()) {
             return true;
         }
-        let images = self.pager.unconfirmed.images();
+        let images = self.pager.states.images();
         let needs = |page| {
             // Saving one that is older than a damaged segment's would change nothing.
             let saved = self.segments.image(page).map(VerifiedPage::version);
@@ -290,13 +290,7 @@ impl Store {
     }
 
     fn save_images(&mut self) {
-        let images: Images = self
-            .pager
-            .unconfirmed
-            .images()
-            .clone()
-            .into_iter()
-            .collect();
+        let images: Images = self.pager.states.images().clone().into_iter().collect();
         let applied = self.applied().position;
         let segment = self.segments.name(applied..applied);
         self.start_segment_io(move |io, config| async move {
