@@ -177,6 +177,21 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.removed.start()
         return others
 
+    def test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered(self):
+        informed = self.start_both_alone()
+        wait_until(self.away.answers, "its admin port")
+
+        def opens(node):
+            token = tomllib.loads(Path(node.entry["config"]).read_text())["cluster"]["admin_token"]
+            return self.away.http("GET", "/v1/status", f"Bearer {token}")[0] == 200
+
+        wait_until(lambda: self.removed.id in linked(self.away), "the link that nothing forbids yet")
+        self.assertEqual([opens(node) for node in (self.away, self.removed, informed[0])], [True, False, False])
+        for node in informed[:2]:
+            node.start()
+        wait_until(lambda: opens(informed[0]), "a member's token")
+        self.assertFalse(opens(self.removed))
+
     def test_a_node_without_etcd_learns_of_a_removal_from_a_peer(self):
         informed = self.start_both_alone()[0]
         wait_until(lambda: self.removed.id in linked(self.away), "the link that nothing forbids yet")

@@ -1,5 +1,7 @@
 # Copies that a forcing had left out went on after a restore
 
+**Since fixed** by [the nodes' votes](../the-nodes-vouch-for-etcd.md), which has the present tests and limits. What follows is from before.
+
 **Open. Found by** the tester of this session's fixes to the core, in session 4. Two copies were rebuilt elsewhere, the three present ones and etcd were lost, and the two old ones were forced on.
 Later etcd was restored or wiped, and the three came up while the two were down. They served the mailbox that had been given up, and took mail. When the two returned, that mail was set aside without an order.
 

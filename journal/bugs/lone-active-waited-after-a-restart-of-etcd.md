@@ -1,5 +1,7 @@
 # A lone active rebuilt no copy after a mere restart of etcd
 
+**Since fixed** by [the nodes' votes](../the-nodes-vouch-for-etcd.md), which has the present tests and limits. What follows is from before.
+
 **Found by** work on the fixes that came before it. Who saw it first was not recorded.
 
 **What broke.** Both passives were gone, etcd restarted, and mail waited. It began with the rule of the unbroken watch (`deposed-active-rebuilt-after-an-unseen-restore.md`).

@@ -1,4 +1,6 @@
-# Open: old copies fail over after an unseen restore has undone their rebuild
+# Old copies fail over after an unseen restore has undone their rebuild
+
+**Since fixed** by [the nodes' votes](../the-nodes-vouch-for-etcd.md), which has the present tests and limits. What follows is from before.
 
 **Found by** work on the fixes that came before it. Who saw it first was not recorded.
 

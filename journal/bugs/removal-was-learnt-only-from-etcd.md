@@ -13,3 +13,7 @@ Making no link until etcd answers would stop a restarted node from passing mail 
 **Cost.** A new question, four a second from each node while it lacks etcd.
 
 **Test.** `test_a_node_without_etcd_learns_of_a_removal_from_a_peer`. `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` is expected to fail.
+
+**Narrowed later.** The link is needed to ask who was removed, so it stays. But in a cluster of more than three, a node that has started carries no mail over any link, and takes no other node's token,
+until etcd has admitted it or a majority has answered. A restarted node in a minority without etcd therefore passes nothing on.
+Test: `test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered`. A node that kept running while it was cut off from etcd and from all who know is as before.

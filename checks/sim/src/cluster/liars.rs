@@ -310,7 +310,7 @@ impl Cluster {
         true
     }
 
-    /// The copies alone get over some restores, and those are hidden from them. The rest are visible.
+    /// A restore is hidden from the nodes, unless a disk that lies too would keep them from noticing.
     pub(super) fn lie_about_assignment(&mut self) {
         let (now, then) = (self.assignment(), self.backed_up_record());
         let mut restore = Restore {
@@ -321,7 +321,7 @@ impl Cluster {
         };
         let is_survivable =
             |restore: Restore| match self.liars.suspects.keys().collect::<Vec<_>>()[..] {
-                [] => restore.is_visible || self.are_moves_remembered(restore.to_placement, None),
+                [] => true,
                 [&suspect] => self.others_would_notice(suspect, restore),
                 _ => false,
             };

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -124,6 +124,8 @@ pub(crate) struct Shared {
     pub keeper: OnceLock<crate::Keeper>,
     pub debts: Debts,
     pub foreign_copies: AtomicUsize,
+    /// A majority has told this process who was removed.
+    pub has_heard_members: AtomicBool,
     pub fatal: watch::Sender<Option<String>>,
 }
 
@@ -186,6 +188,7 @@ impl Host {
             nodes: RwLock::new(nodes),
             keeper: OnceLock::new(),
             debts: Debts::default(),
+            has_heard_members: AtomicBool::new(false),
             foreign_copies: AtomicUsize::new(0),
             fatal: watch::Sender::new(None),
             layout,

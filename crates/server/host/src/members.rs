@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_replica::NodeId;
@@ -13,6 +14,8 @@ use crate::wire::{Question, Response};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);
+const CONFIRM_EVERY: Duration = Duration::from_millis(50);
+const MIN_NODES: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct KnownNodes {
@@ -23,6 +26,7 @@ pub(crate) struct KnownNodes {
 /// While the coordinator cannot tell of removals, the peers are asked in turn. Their word ends
 /// links, but is not saved: it lasts as long as this process.
 pub(crate) async fn ask_about_removals(host: Host) {
+    confirm_members(&host).await;
     for turn in 0.. {
         sleep(ASK_EVERY).await;
         if host.0.coordinator.is_reachable() {
@@ -30,16 +34,53 @@ pub(crate) async fn ask_about_removals(host: Host) {
         }
         let mut peers = host.nodes().to_vec();
         peers.retain(|&node| node != host.me() && host.is_up(node));
-        if let Some(at) = usize::checked_rem(turn, peers.len())
-            && let Some(known) = host.nodes_known_to(peers[at]).await
-        {
-            let others = known.removed.into_iter().filter(|&it| it != host.me());
-            others.for_each(|node| host.remove_node(node));
+        if let Some(at) = usize::checked_rem(turn, peers.len()) {
+            host.learn_removals_from(peers[at]).await;
         }
     }
 }
 
+/// A node that starts may have missed a removal. This ends once the coordinator has admitted it, or
+/// a majority has told it of theirs.
+async fn confirm_members(host: &Host) {
+    let mut answered = BTreeSet::from([host.me()]);
+    while !host.knows_members() {
+        sleep(CONFIRM_EVERY).await;
+        let mut peers = host.nodes().to_vec();
+        peers.retain(|node| !answered.contains(node) && host.0.links.is_verified(*node));
+        for node in peers {
+            if host.learn_removals_from(node).await {
+                answered.insert(node);
+            }
+        }
+        let nodes = host.nodes();
+        let has_majority =
+            2 * nodes.iter().filter(|it| answered.contains(it)).count() > nodes.len();
+        host.0
+            .has_heard_members
+            .store(has_majority, Ordering::Relaxed);
+    }
+}
+
 impl Host {
+    /// Until then, it takes no other node's token, and exchanges no mail with any.
+    /// With three nodes none can have been removed, since it would know of a fourth.
+    pub fn knows_members(&self) -> bool {
+        self.0.roster.is_admitted()
+            || self.0.has_heard_members.load(Ordering::Relaxed)
+            || self.0.nodes.read().len() <= MIN_NODES
+    }
+
+    /// Returns whether it answered.
+    async fn learn_removals_from(&self, node: NodeId) -> bool {
+        let Some(known) = self.nodes_known_to(node).await else {
+            return false;
+        };
+        let others = known.removed.into_iter().filter(|&it| it != self.me());
+        others.for_each(|node| self.remove_node(node));
+        true
+    }
+
     pub(crate) fn known_nodes(&self) -> KnownNodes {
         KnownNodes {
             present: self.nodes().to_vec(),

@@ -78,8 +78,10 @@ impl Host {
 
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
         let (links, lane) = (&self.0.links, frame.lane());
+        let is_for_anyone = matches!(frame, Frame::Ask(_, Question::Members | Question::Report));
         match frame.is_harmless() {
             true => links.send_parts(to, lane, frame.encode()),
+            false if !is_for_anyone && !self.knows_members() => false,
             false => links.send_if_verified(to, lane, frame.encode()),
         }
     }
@@ -228,7 +230,7 @@ impl LinkHandler for Host {
 
     fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
         let mut batches = BTreeMap::<DatabaseId, Vec<Work>>::new();
-        let is_verified = self.0.links.is_verified(node);
+        let is_verified = self.0.links.is_verified(node) && self.knows_members();
         for frame in frames.drain(..) {
             let sorted = match Frame::decode(&frame) {
                 Ok(Frame::Ask(id, question)) if !is_verified => {

@@ -49,6 +49,18 @@ impl Overseer {
             _ = timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
                 .await
                 .ok()?;
+            // A peer's word of a removal is not saved, so only the host's list has it.
+            let (host, node) = (&self.0.host, holder()?);
+            let is_removed = self
+                .0
+                .coordinator
+                .seen_orders()
+                .borrow()
+                .members
+                .removed
+                .contains(&node);
+            return (host.knows_members() && host.nodes().contains(&node) && !is_removed)
+                .then_some(node);
         }
         holder()
     }
