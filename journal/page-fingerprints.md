@@ -14,7 +14,7 @@ Both had tests that were expected to fail ([the bug](bugs/repair-did-not-read-wh
 A fork's page with the same number and version passes with a chance of 2^-32. The checksum is seeded with a secret, so a sender cannot aim for it.
 
 **Cost,** by arithmetic. The map takes 12 bytes a page instead of 8: 146 MB for a copy of 200 GB, and 7 GB for a server of 9.6 TB. Each delta and snapshot
-grows by 4 bytes a page, which is 0.024% of the page. A start reads 49 MB more for such a copy. Nothing was timed.
+grows by 4 bytes a page, which is 0.024% of the page. A start reads 49 MB more for such a copy. Nothing was timed. The benchmark `flush_map` has a target of 100 MB for that map, which is now missed.
 
 **Old maps.** The fingerprints follow the last field of a frame. Earlier releases pass over them, and a frame without them reads as "unknown". The digest does
 not cover them, since it is in every stored record. An unknown one is learnt when the page is next changed, or read right from the copy's own disk, which

@@ -16,6 +16,8 @@ loses its power. Afterwards A and B are equal, and no function of B's bytes yiel
 
 *What this does not show.* With etcd up, as in the marked test, a third witness exists. The last two options below would then tell of the loss, or prevent it. They were rejected for their cost, and not tried.
 
+In a fleet there is one more witness, the node that passed the 250 on. [It is asked now](what-the-nodes-confirmed.md).
+
 | option | what it gives |
 |---|---|
 | Trace the loss: notes from every copy, the commit position when an acker is dropped, pages beyond the log | Built ([1](bugs/active-without-etcd-hid-a-rollback.md), [2](bugs/dropped-acker-was-passed-over.md), [3](bugs/pages-beyond-the-log-were-overwritten.md)). The database waits if there is any trace |

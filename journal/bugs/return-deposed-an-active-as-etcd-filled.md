@@ -21,3 +21,6 @@ An epoch takes two writes, and the first must depose the old active. A switchove
   the epoch's opening, while the third copy was down. They took that for an interrupted activation (`can_resume`), and went on without the mail that the third had, where now they would wait.
   So the claim would have to say that its heir may serve, and later failovers not resume it. That is not built, and needs the model first. The heir must also cut the old active's tail before publishing.
   None of it helps while a copy is down.
+- *A trusted active publishes its heir in one swap.* Thought through, and neither modelled nor built. If the active stops committing first, a swap whose outcome is unknown leaves both copies
+  unable to serve, as above. So it must go on until the heir, having seen the swap, fences it. Then the record names a published active whose log may lack the last commits of the epoch
+  before, and step 2 of a failover must still wait for the old active and its ackers until the heir has opened its epoch. That changes the record and the rule for every failover.

@@ -11,7 +11,7 @@ use candor_disk::{Buffer, FileKind};
 
 use crate::change::Change;
 use crate::envelope::Checksum;
-use crate::log::History;
+use crate::log::BackwardReader;
 use crate::page::{self, Fingerprint, Stamp};
 use crate::routine::Io;
 use crate::sabotage::Sabotage;
@@ -106,7 +106,7 @@ impl Patchwork {
 pub(crate) async fn rebuild(
     io: &Io,
     config: &Config,
-    mut history: History,
+    mut history: BackwardReader,
     pages: Vec<Patchwork>,
 ) -> (Vec<(PageId, Buffer)>, Vec<Position>) {
     let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();

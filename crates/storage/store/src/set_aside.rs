@@ -15,7 +15,7 @@ use std::sync::Arc;
 use candor_disk::{Buffer, FileKind};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Epochs, History, Segment};
+use crate::log::{BackwardReader, Epochs, Segment};
 use crate::map::FlushMap;
 use crate::page::{self, Fingerprint, Stamp};
 use crate::rebuild::{self, Patchwork};
@@ -151,7 +151,7 @@ impl SetAsideCopy {
     async fn rebuild(&self, io: &Io, epochs: &Epochs, stamp: Stamp) -> Option<VerifiedPage> {
         let start = Position(self.end.0.saturating_sub(self.config.log_bytes));
         let segments: Vec<Segment> = self.segments.of_log().collect();
-        let history = History::new(start, epochs.clone(), segments, Vec::new());
+        let history = BackwardReader::new(start, epochs.clone(), segments, Vec::new());
         let pages = vec![Patchwork::new(stamp, None, usize::MAX)];
         let (mut images, _) = rebuild::rebuild(io, &self.config, history, pages).await;
         VerifiedPage::check(images.pop()?.1, stamp).ok()

@@ -12,9 +12,9 @@ const OUTLIERS_ONE_IN: usize = 20;
 const MAX_FIGURES: usize = 256;
 
 #[derive(Default)]
-pub(super) struct History(VecDeque<(Duration, u32)>);
+pub(super) struct RecentFigures(VecDeque<(Duration, u32)>);
 
-impl History {
+impl RecentFigures {
     /// Call it at every tick.
     pub fn add(&mut self, now: Duration, figure: Option<u32>) {
         while self.0.pop_front_if(|(at, _)| now >= *at + WINDOW).is_some() {}

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::gauges::{STORM_PAGES, Vitals, millis};
-use super::history::History;
+use super::history::RecentFigures;
 use super::losses::{Losses, PacketCounts};
 use super::votes::Vote;
 use super::{BUSY_TICK, Evidence, Symptom};
@@ -39,7 +39,7 @@ type PerSymptom<T> = [T; Symptom::ALL.len()];
 
 #[derive(Default)]
 pub(super) struct Judge {
-    own: PerSymptom<History>,
+    own: PerSymptom<RecentFigures>,
     partners: BTreeMap<NodeId, Partner>,
     verdict: Option<Verdict>,
     /// The figure, and until when.
@@ -57,7 +57,7 @@ struct Partner {
     is_busy: bool,
     /// On the way to it.
     losses: Losses,
-    histories: PerSymptom<History>,
+    histories: PerSymptom<RecentFigures>,
     strikes: PerSymptom<Strikes>,
 }
 

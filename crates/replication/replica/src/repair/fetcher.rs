@@ -23,7 +23,7 @@ use crate::context::Context;
 
 /// The pacer usually allows far fewer.
 const MAX_REQUESTS: usize = 48;
-const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many pending pages are looked over at a time for some that are due.
 const SCAN_PAGES: usize = 512;
 /// A busy index page has a long history, which must not hold up its readers or the rest of a batch.
@@ -211,7 +211,7 @@ impl Fetcher {
             .iter()
             .filter_map(|(id, request)| match request.supplier {
                 Supplier::Peer(node) => {
-                    let is_late = cx.since(request.grant.at) > ANSWER_PATIENCE;
+                    let is_late = cx.since(request.grant.at) > PEER_ANSWER_TIMEOUT;
                     (is_late || !cx.up.contains(&node)).then_some((id.0, node))
                 }
                 Supplier::Disk | Supplier::Log | Supplier::Archive | Supplier::SetAside => None,

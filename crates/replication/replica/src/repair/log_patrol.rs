@@ -9,7 +9,7 @@ use super::scrub_queue::Turn;
 use crate::context::{BATCH_BYTES, Context};
 use crate::{Message, NodeId};
 
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A question or its answer can be lost, so silence is not yet a no.
 const ASKS_PER_PEER: usize = 3;
 
@@ -108,7 +108,7 @@ impl LogPatrol {
                 asked,
                 resume,
             } => {
-                asked.take_if(|(_, at)| cx.since(*at) > ANSWER_PATIENCE);
+                asked.take_if(|(_, at)| cx.since(*at) > PEER_ANSWER_TIMEOUT);
                 if asked.is_some() {
                     return;
                 }

@@ -23,7 +23,7 @@ pub(super) enum Pace {
 }
 
 #[derive(Default)]
-pub(super) struct Pass {
+pub(super) struct PageSetReader {
     unread: RoaringBitmap,
     /// Pages that were being read or written when their turn came.
     busy: RoaringBitmap,
@@ -31,7 +31,7 @@ pub(super) struct Pass {
     last_read: Duration,
 }
 
-impl Pass {
+impl PageSetReader {
     pub fn add(&mut self, pages: &RoaringBitmap) {
         self.unread |= pages;
     }

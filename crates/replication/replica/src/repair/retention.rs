@@ -17,7 +17,7 @@ use candor_store::{Damage, Deleting, Position, ReadId, SegmentError, SegmentOutc
 use roaring::RoaringBitmap;
 
 use super::log_patrol::LogPatrol;
-use super::pass::{Pace, Pass};
+use super::pass::{Pace, PageSetReader};
 use crate::context::Context;
 use crate::{KeptLog, KeptLogAlarm, Notice};
 
@@ -51,7 +51,7 @@ enum Deletion {
 #[derive(Default)]
 pub(crate) struct Retention {
     deletion: Deletion,
-    pass: Pass,
+    pass: PageSetReader,
     /// The end of the last batch for which a walk of the ring was started.
     walked_batch: Position,
     /// The size of the segment that is being written.

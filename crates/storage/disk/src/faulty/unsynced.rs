@@ -29,10 +29,10 @@ type Fates = BTreeMap<WriteId, Vec<Sectors>>;
 #[derive(Default)]
 pub(super) struct Unsynced {
     writes: Vec<(WriteId, Span)>,
-    blocks: BTreeMap<u64, History>,
+    blocks: BTreeMap<u64, BlockWrites>,
 }
 
-struct History {
+struct BlockWrites {
     before: SharedBlock,
     truth_before: Option<Truth>,
     steps: Vec<Step>,
@@ -60,7 +60,7 @@ impl Unsynced {
         }
         let blocks = span.blocks().zip(before);
         for (index, ((block, before), change)) in blocks.zip(changes).enumerate() {
-            let history = self.blocks.entry(block).or_insert_with(|| History {
+            let history = self.blocks.entry(block).or_insert_with(|| BlockWrites {
                 before,
                 truth_before: records.truth(span.file, block).cloned(),
                 steps: Vec::with_capacity(1),

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::support::*;
 
 /// Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const THREAD_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A disk on which a write finishes only once a second one has begun.
 #[derive(Default)]
@@ -26,9 +26,9 @@ impl Disk for Rendezvous {
         let mut arrived = self.arrived.lock();
         *arrived += 1;
         self.changed.notify_all();
-        let wait = self
-            .changed
-            .wait_while_for(&mut arrived, |arrived| *arrived < 2, PATIENCE);
+        let wait =
+            self.changed
+                .wait_while_for(&mut arrived, |arrived| *arrived < 2, THREAD_WAIT_TIMEOUT);
         assert!(!wait.timed_out(), "the writes took turns");
         Ok(())
     }
@@ -66,7 +66,11 @@ fn a_sleeping_write_holds_up_nothing_else() {
         ..untracked(1)
     };
     let disk = Arc::new(FaultyDisk::new(MemoryDisk::new(), options));
-    disk.script(Rule::stall(PAGES, Operation::Write, 10 * PATIENCE));
+    disk.script(Rule::stall(
+        PAGES,
+        Operation::Write,
+        10 * THREAD_WAIT_TIMEOUT,
+    ));
     let stalled = disk.clone();
     let sleeper = thread::spawn(move || put(&stalled, PAGES, 0, 1));
     let (done, finished) = mpsc::channel();
@@ -78,7 +82,7 @@ fn a_sleeping_write_holds_up_nothing_else() {
         disk.lose_cache();
         done.send(get(&disk, PAGES, 0)).unwrap();
     });
-    assert_eq!(finished.recv_timeout(PATIENCE), Ok(page(2)));
+    assert_eq!(finished.recv_timeout(THREAD_WAIT_TIMEOUT), Ok(page(2)));
     assert!(!sleeper.is_finished());
 }
 

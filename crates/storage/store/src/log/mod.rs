@@ -3,8 +3,8 @@
 //! A record stays until the ring comes round. What must stay longer is copied to a segment. The
 //! log's newest part, the tail, is also kept in memory.
 
+mod backward;
 mod epochs;
-mod history;
 mod mend;
 mod reader;
 mod record;
@@ -14,9 +14,9 @@ mod writer;
 
 use std::collections::VecDeque;
 
+pub(crate) use backward::BackwardReader;
 pub use epochs::{EpochId, Run};
 pub(crate) use epochs::{EpochStart, Epochs};
-pub(crate) use history::History;
 pub(crate) use mend::{Stretch, mend};
 pub(crate) use reader::read;
 pub use record::Record;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_disk::FileKind;
 
 use super::{Finished, Store};
-use crate::log::History;
+use crate::log::BackwardReader;
 use crate::routine::Routine;
 use crate::{Damage, Finding, Position, ReadId, Record};
 
@@ -28,10 +28,10 @@ impl Borrowed {
 
 impl Store {
     /// The log as a rebuild reads it.
-    pub(super) fn history(&self) -> History {
+    pub(super) fn history(&self) -> BackwardReader {
         let borrowed = self.borrowed.records.range(..self.log.tail_start());
         let borrowed = borrowed.map(|(_, record)| record);
-        History::new(
+        BackwardReader::new(
             self.rebuild_start(),
             self.log.epochs.clone(),
             self.segments.of_log().collect(),

@@ -59,7 +59,8 @@ impl Store {
         }
         let (config, segments) = (self.config, self.segments.of_log().collect());
         let epochs = self.log.epochs.clone();
-        let mut history = log::History::new(self.rebuild_start(), epochs, segments, Vec::new());
+        let mut history =
+            log::BackwardReader::new(self.rebuild_start(), epochs, segments, Vec::new());
         Routine::start(move |io| async move { history.record(&io, &config, at).await })
     }
 

@@ -14,7 +14,7 @@ use spare::SparePass;
 use sweep::Sweep;
 
 use super::log_patrol::LogPatrol;
-use super::pass::{Pace, Pass, READ_PAGES};
+use super::pass::{Pace, PageSetReader, READ_PAGES};
 use super::retention::Retention;
 use crate::context::Context;
 
@@ -26,7 +26,7 @@ pub(crate) struct Patrol {
     scrub: Scrub,
     pub spare: SparePass,
     /// Before a diverged copy is set aside.
-    every_page: Pass,
+    every_page: PageSetReader,
 }
 
 impl Patrol {

@@ -6,7 +6,7 @@ use candor_store::{PageId, Position, ReadId};
 use roaring::RoaringBitmap;
 
 use crate::context::Context;
-use crate::repair::pass::{Pace, Pass};
+use crate::repair::pass::{Pace, PageSetReader};
 use crate::repair::retention::Retention;
 
 /// A repair is read back after this long, or after half a ring of log. Any sooner, and the
@@ -18,7 +18,7 @@ const MAX_URGENT_PAGES: u64 = 32;
 /// The batch whose log is the oldest in the ring.
 #[derive(Default)]
 pub(super) struct BatchReadBack {
-    pass: Pass,
+    pass: PageSetReader,
     /// The batch's pages that have been repaired, and put in the pass once more.
     read_again: RoaringBitmap,
 }
@@ -75,7 +75,7 @@ impl BatchReadBack {
 /// The pages that were repaired or seeded. One that is bad again is repaired again, for ever.
 #[derive(Default)]
 pub(super) struct RepairReadBack {
-    pub pass: Pass,
+    pub pass: PageSetReader,
     /// The pages for the next pass.
     waiting: RoaringBitmap,
     /// The time and the log's position when those were chosen, or when none were left to choose.

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 
 use crate::NodeId;
 use crate::context::Context;
-use crate::repair::pass::{Pace, Pass};
+use crate::repair::pass::{Pace, PageSetReader};
 
 /// A pass may take hours, so a short silence of the asker does not end it.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
@@ -18,7 +18,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct SparePass {
     /// Those that asked before the pass began: each one's ticket, and when it last asked.
     askers: BTreeMap<NodeId, (u64, Duration)>,
-    pass: Pass,
+    pass: PageSetReader,
 }
 
 impl SparePass {

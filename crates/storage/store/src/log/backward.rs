@@ -19,7 +19,7 @@ const DENSE_BYTES: u64 = STRETCH_BYTES / 4;
 const SINGLE_READS: usize = 8;
 
 /// The log as it was when the rebuild began.
-pub(crate) struct History {
+pub(crate) struct BackwardReader {
     /// The ring holds only leftovers before this.
     start: Position,
     epochs: Epochs,
@@ -31,7 +31,7 @@ pub(crate) struct History {
     reads: usize,
 }
 
-impl History {
+impl BackwardReader {
     pub fn new(start: Position, epochs: Epochs, segments: Vec<Segment>, tail: Vec<Record>) -> Self {
         Self {
             segments,
