@@ -41,14 +41,14 @@ pub struct Saved {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NodeMarks {
+struct NodeMarks {
     saved: Saved,
     marks: Vec<CompletenessMark>,
 }
 
 impl Saved {
-    pub(crate) fn is_after(self, found: &NodeMarks) -> bool {
-        self.archive == found.saved.archive && self.serial > found.saved.serial
+    fn is_after(self, found: Self) -> bool {
+        self.archive == found.archive && self.serial > found.serial
     }
 }
 
@@ -90,12 +90,32 @@ impl History {
         format!("{}/marks/{node}", self.description().name())
     }
 
-    fn own_marks_object(&self) -> String {
-        self.marks_object(self.0.node.get().copied().unwrap_or_default())
+    fn own_node(&self) -> u32 {
+        self.0.node.get().copied().unwrap_or_default()
     }
 
-    pub(crate) async fn own_marks(&self) -> Result<Option<NodeMarks>> {
+    fn own_marks_object(&self) -> String {
+        self.marks_object(self.own_node())
+    }
+
+    /// Repeats the [`Saved`] of this node's marks.
+    fn own_serial_object(&self) -> String {
+        format!("{}/serials/{}", self.description().name(), self.own_node())
+    }
+
+    async fn own_marks(&self) -> Result<Option<NodeMarks>> {
         Ok(damage(self.note(&self.own_marks_object()).await)?.ok())
+    }
+
+    /// Whether the archive is from before that write. One object cannot show it: a request that
+    /// was given up may be carried out after later ones, and puts that object back.
+    pub(crate) async fn predates(&self, saved: Option<Saved>) -> Result<bool> {
+        let both = saved.zip(self.own_marks().await?);
+        let Some((saved, _)) = both.filter(|(it, found)| it.is_after(found.saved)) else {
+            return Ok(false);
+        };
+        let repeated = damage(self.note(&self.own_serial_object()).await)?.ok();
+        Ok(repeated.is_none_or(|it| saved.is_after(it)))
     }
 
     /// Adds to this node's marks, unless the archive no longer has the id for which they were made.
@@ -115,6 +135,9 @@ impl History {
         let (saved, marks) = (Saved { archive, serial }, newest.copied().collect());
         let object = self.own_marks_object();
         let bytes = note::encode(&NodeMarks { saved, marks }, &self.seal(&object));
+        self.bucket().overwrite(&object, bytes).await?;
+        let object = self.own_serial_object();
+        let bytes = note::encode(&saved, &self.seal(&object));
         self.bucket().overwrite(&object, bytes).await?;
         self.0.saved.send_replace(Some(saved));
         Ok(())

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
     pub ownership: watch::Sender<Ownership>,
+    /// The fingerprints that pass for the cluster's while its `peer_secret` is being changed.
+    pub other_secrets: OnceLock<Vec<[u8; 16]>>,
     /// Whose marks this process saves, and its last write of them.
     pub node: OnceLock<u32>,
     pub saved: watch::Sender<Option<Saved>>,
@@ -64,6 +66,7 @@ impl History {
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
             ownership: watch::Sender::default(),
+            other_secrets: OnceLock::new(),
             node: OnceLock::new(),
             saved: watch::Sender::default(),
             saving_marks: Default::default(),

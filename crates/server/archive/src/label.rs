@@ -48,7 +48,7 @@ pub enum Takeover {
     Resume,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Stored {
     label: Label,
     /// As in the description. It shuts out a copy that has kept the coordinator's files.
@@ -84,7 +84,7 @@ impl History {
     /// Fails unless the URL leads to the cluster's archive as it last was, and the cluster owns it.
     pub async fn check_label(&self) -> Result<Label> {
         let (ownership, saved) = (self.ownership(), self.last_saved());
-        let (found, own) = tokio::try_join!(self.stored_label(), self.own_marks())?;
+        let (found, is_behind) = tokio::try_join!(self.stored_label(), self.predates(saved))?;
         let mismatch = match (ownership, found) {
             (Ownership::Unknown, _) => Mismatch::OwnerUnknown,
             (Ownership::NoArchive, Some(_)) => Mismatch::OtherOwner,
@@ -97,12 +97,11 @@ impl History {
             },
             (_, None) => Mismatch::Missing,
             (Ownership::Lapsed(ours) | Ownership::Owner(ours), Some(found)) => {
-                let is_behind = saved.zip(own).is_some_and(|(it, own)| it.is_after(&own));
                 if found.label.id != ours.id {
                     Mismatch::OtherArchive
                 } else if is_behind && saved.is_some_and(|it| it.archive == ours.id) {
                     Mismatch::OlderCopy
-                } else if found.secret_fingerprint != self.description().owner {
+                } else if !self.is_own_secret(found.secret_fingerprint) {
                     Mismatch::OtherSecret
                 } else if ownership != Ownership::Owner(found.label) {
                     Mismatch::OtherOwner
@@ -112,6 +111,44 @@ impl History {
             }
         };
         Err(self.mismatch(mismatch))
+    }
+
+    /// Call it before any request, with the fingerprints of `other_peer_secrets`.
+    pub fn accept_secrets(&self, fingerprints: Vec<[u8; 16]>) {
+        _ = self.0.other_secrets.set(fingerprints);
+    }
+
+    fn other_secrets(&self) -> &[[u8; 16]] {
+        self.0.other_secrets.get().map_or(&[], Vec::as_slice)
+    }
+
+    fn is_own_secret(&self, fingerprint: Option<[u8; 16]>) -> bool {
+        fingerprint == self.description().owner
+            || fingerprint.is_some_and(|it| self.other_secrets().contains(&it))
+    }
+
+    /// Puts this node's `peer_secret` in a label that has one of its others. Each node does so once
+    /// after its start, so the label has the new secret when all nodes do.
+    pub async fn follow_secret(&self) -> Result<()> {
+        if self.other_secrets().is_empty() {
+            return Ok(());
+        }
+        let label = self.check_label().await?;
+        for object in self.label_objects() {
+            let ours = self.to_store(label);
+            let found = damage(self.note::<Stored>(&object).await)?;
+            if found.is_ok_and(|it| it.label == label && it != ours) {
+                self.put_label(&object, ours).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn to_store(&self, label: Label) -> Stored {
+        Stored {
+            label,
+            secret_fingerprint: self.description().owner,
+        }
     }
 
     pub fn mismatch(&self, reason: Mismatch) -> ArchiveError {
@@ -209,11 +246,7 @@ impl History {
     /// Call it once the coordinator has the label. Doing it twice is harmless.
     pub async fn write_label(&self, label: Label) -> Result<()> {
         self.describe().await?;
-        let secret_fingerprint = self.description().owner;
-        let stored = Stored {
-            label,
-            secret_fingerprint,
-        };
+        let stored = self.to_store(label);
         for object in self.label_objects() {
             self.put_label(&object, stored).await?;
         }
@@ -223,10 +256,7 @@ impl History {
     /// Makes sure that the archive is this cluster's to write to, and writes its label and its
     /// description again where they are damaged. Returns those.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
-        let stored = Stored {
-            label: self.check_label().await?,
-            secret_fingerprint: self.description().owner,
-        };
+        let stored = self.to_store(self.check_label().await?);
         let mut damaged = self.damaged_labels().await?;
         for it in &damaged {
             self.put_label(&it.object, stored).await?;

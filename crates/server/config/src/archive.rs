@@ -137,9 +137,12 @@ impl Archive {
     /// Makes no request.
     pub fn history(&self, cluster: &Cluster) -> anyhow::Result<History> {
         let layout = cluster.layout();
-        let owner = blake3::derive_key("candor archive owner 1", &cluster.keys.peer_secret);
+        let fingerprint = |secret: &[u8; 32]| {
+            let derived = blake3::derive_key("candor archive owner 1", secret);
+            derived.first_chunk().copied()
+        };
         let description = Description {
-            owner: owner.first_chunk().copied(),
+            owner: fingerprint(&cluster.keys.peer_secret),
             cluster_id: layout.cluster_id,
             storage_secret: cluster.keys.storage_secret,
             nodes: layout.nodes.len() as u32,
@@ -147,7 +150,10 @@ impl Archive {
             log_bytes: layout.log_bytes,
         };
         let key = read_archive_key(self.key_file.as_deref())?;
-        Ok(History::new(Bucket::open(&self.url)?, key, description))
+        let history = History::new(Bucket::open(&self.url)?, key, description);
+        let others = cluster.link_keys.other_peer_secrets.iter();
+        history.accept_secrets(others.filter_map(fingerprint).collect());
+        Ok(history)
     }
 
     pub(super) fn to_toml(&self) -> String {

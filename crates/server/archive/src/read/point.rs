@@ -93,6 +93,11 @@ impl History {
         let epochs = self.timelines(database).await?.into_iter();
         let timelines =
             Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
+        // The latest state is in the newest timeline that was marked, also if none of that is left.
+        let newest = marks.iter().flatten().map(|it| it.timeline).max();
+        let lost = newest
+            .filter(|&it| at == UnixMs::LATEST && Some(it) > timelines.first().map(|it| it.epoch))
+            .map(|it| Flaw::Missing.of(&Timeline::new(self, database, identity, it).prefix));
         for (number, timeline) in timelines.iter().enumerate() {
             if let Some(next) = &begun
                 && number + 1 < timelines.len()
@@ -161,7 +166,7 @@ impl History {
                         after_sequel
                     },
                     sequels: sequels.clone(),
-                    doubt: doubt.clone(),
+                    doubt: doubt.clone().or(lost.clone().map(Obstacle::from)),
                     marks: marks.clone(),
                 };
                 match damage(attempt(point).await)? {

@@ -5,6 +5,7 @@ mod histories;
 mod joints;
 mod labels;
 mod limits;
+mod lost_timeline;
 mod rig;
 mod rules;
 mod times;

@@ -139,6 +139,7 @@ impl Host {
         runtime.spawn(follow_histories(history()));
         runtime.spawn(marks::keep_saving_marks(self.clone()));
         runtime.spawn(ownership::follow_record(self.clone(), history()));
+        runtime.spawn(ownership::follow_secret(history()));
         if unlabelled.is_some() {
             runtime.spawn(ownership::upgrade(self.clone(), history()));
         }

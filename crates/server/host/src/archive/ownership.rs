@@ -145,6 +145,14 @@ pub(super) async fn follow_record(host: Host, history: History) {
     }
 }
 
+/// The uploaders report why that cannot be done.
+pub(super) async fn follow_secret(history: History) {
+    let mut ownership = history.watch_ownership();
+    while history.follow_secret().await.is_err() {
+        _ = tokio::time::timeout(READ_RECORD_EVERY, ownership.changed()).await;
+    }
+}
+
 /// Labels the archive that this node had under a release without labels. The uploaders report
 /// why that cannot be done.
 pub(super) async fn upgrade(host: Host, history: History) {
