@@ -22,6 +22,6 @@ connect, TLS and bind, since a hung server still accepts connections.
 history. A standing warning in the status was rejected too, since the operator may compact. So the log says it once, and the status once etcd has 1 GiB.
 The 1 GiB warning has no test.
 
-**What remains.** A node that starts while only a stray with data in it answers uses that one, until more members of the right cluster answer.
+**What remains.** A node that starts while only a stray answers uses that one if Candor has already filled it: see [the bug](bugs/nodes-started-on-a-stray-etcd.md).
 
 No speed was measured. Tests: `tests/test_etcd_endpoints.py`.

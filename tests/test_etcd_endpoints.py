@@ -3,6 +3,7 @@
 import shutil
 import socket
 import subprocess
+import time
 from types import SimpleNamespace
 
 from harness.case import ClusterCase
@@ -75,6 +76,44 @@ class ThreeMembers(OwnNetwork):
 
     def test_a_stray_among_a_names_addresses_is_named_and_gets_no_write(self):
         self.assert_stray_is_named_and_unused("http://servers.test:2379")
+
+    def assert_nodes_start_on_no_stray(self, start_stray):
+        self.start(databases=1, users=1, etcd=",".join(member.url for member in self.members)).wait_healthy()
+        backup, stray = self.members[0].back_up(), Etcd(self.folder, self.homes[0])
+        self.addCleanup(stray.kill)
+        for process in self.members + self.cluster.nodes:
+            process.kill()
+        stray.data.mkdir()
+        start_stray(stray, backup)
+        before = stray.contents()
+        for node in self.cluster.nodes:
+            node.start()
+        time.sleep(6)
+        self.assertEqual(stray.contents(), before)
+        for member in self.members[1:]:
+            member.launch()
+        self.cluster.wait_healthy()
+        self.assertEqual(stray.contents(), before)
+
+    def test_nodes_do_not_start_on_one_member_that_was_restored_alone(self):
+        self.members[0].write_as_another_user(20)
+        self.assert_nodes_start_on_no_stray(Etcd.restore)
+
+    def test_nodes_do_not_start_on_a_stray_that_others_have_written_to(self):
+        def start_stray(stray, _):
+            stray.wipe()
+            stray.write_as_another_user(1)
+
+        self.assert_nodes_start_on_no_stray(start_stray)
+
+    def test_nodes_start_on_the_only_member_that_is_left_in_the_cluster(self):
+        self.start(databases=1, users=1, etcd=",".join(member.url for member in self.members)).wait_healthy()
+        for process in self.members + self.cluster.nodes:
+            process.kill()
+        self.members[0].launch("--force-new-cluster")
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
 
     def test_a_names_first_member_hangs_and_a_database_still_fails_over(self):
         self.start(databases=1, users=1, etcd="http://servers.test:2379").wait_healthy()

@@ -53,8 +53,8 @@ async fn compact_if_alone(
             key,
             range_end,
             limit: 1,
-            revision: 0,
             keys_only: true,
+            ..RangeRequest::default()
         };
         let found = connection.range(first_key).await?;
         if !found.kvs.is_empty() {

@@ -28,7 +28,7 @@ pub struct KeyValue {
     pub value: Bytes,
 }
 
-/// Linearizable, which is etcd's default.
+/// Linearizable by default.
 #[derive(Clone, Message)]
 pub struct RangeRequest {
     #[prost(bytes = "vec", tag = "1")]
@@ -39,6 +39,9 @@ pub struct RangeRequest {
     pub limit: i64,
     #[prost(int64, tag = "4")]
     pub revision: i64,
+    /// The member answers from what it has, also without a leader.
+    #[prost(bool, tag = "7")]
+    pub serializable: bool,
     #[prost(bool, tag = "8")]
     pub keys_only: bool,
 }

@@ -15,7 +15,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint, Uri};
-use tonic::{Request, Status, Streaming};
+use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::messages::{
@@ -24,10 +24,10 @@ use super::messages::{
 };
 use super::vote::{ClusterId, Identity};
 use crate::coordinator::backend::MAX_MESSAGE_BYTES;
+use crate::coordinator::records::ROOT;
 
 const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
-/// The revision of an etcd that was never written to.
-const FIRST_REVISION: i64 = 1;
+const RANGE_PATH: &str = "/etcdserverpb.KV/Range";
 
 /// One TCP connection. It is never made again, since another server may have taken the address.
 #[derive(Clone)]
@@ -74,16 +74,37 @@ impl Connection {
     /// A member answers this without a leader too.
     pub async fn identify(&mut self) -> Result<Identity, Status> {
         let request = Request::new(StatusRequest {});
-        let StatusResponse { header, .. } = self.send(STATUS_PATH, request).await?;
+        let status: StatusResponse = self.send(STATUS_PATH, request).await?;
+        let header = status.header;
+        // Each revision takes an entry of the raft log, which `snapshot restore` begins anew.
+        let is_restored = status.raft_index < header.revision.unsigned_abs();
         Ok(Identity {
             cluster: ClusterId(header.cluster_id),
             member: header.member_id,
-            is_empty: header.revision <= FIRST_REVISION,
+            is_new: is_restored || !self.may_hold_our_keys().await,
         })
     }
 
+    /// etcd's roles may keep it from telling.
+    async fn may_hold_our_keys(&mut self) -> bool {
+        let mut range_end = Vec::from(ROOT);
+        *range_end.last_mut().expect("it ends in a slash") += 1;
+        let first_key = Request::new(RangeRequest {
+            key: ROOT.into(),
+            range_end,
+            limit: 1,
+            serializable: true,
+            keys_only: true,
+            ..RangeRequest::default()
+        });
+        match self.send::<_, RangeResponse>(RANGE_PATH, first_key).await {
+            Ok(found) => !found.kvs.is_empty(),
+            Err(status) => status.code() == Code::PermissionDenied,
+        }
+    }
+
     pub async fn range(&mut self, range: RangeRequest) -> Result<RangeResponse, Status> {
-        self.unary("/etcdserverpb.KV/Range", range).await
+        self.unary(RANGE_PATH, range).await
     }
 
     pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Status> {

@@ -3,7 +3,7 @@
 //! | the servers that have answered | used |
 //! |---|---|
 //! | one cluster has the most members among them | that one |
-//! | but it is empty, and fewer than half of all servers are in it | none: the silent ones may hold the data |
+//! | but it is new, and fewer than half of all servers are in it | none: the silent ones may hold the data |
 //! | several have as many | the one in use, if it is among them; otherwise none |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,8 +24,8 @@ impl fmt::Display for ClusterId {
 pub struct Identity {
     pub cluster: ClusterId,
     pub member: u64,
-    /// Nothing was ever written to its cluster.
-    pub is_empty: bool,
+    /// Its cluster has none of our keys, or has them from a snapshot.
+    pub is_new: bool,
 }
 
 /// A member that has several addresses gets one vote.
@@ -51,14 +51,14 @@ pub fn winner(servers: &[Option<Identity>], in_use: Option<ClusterId>) -> Option
     }
     let (leader, _) = leaders.pop_first().filter(|_| leaders.is_empty())?;
     let its = Vec::from_iter(servers.iter().flatten().filter(|it| it.cluster == leader));
-    (2 * its.len() >= servers.len() || its.iter().any(|it| !it.is_empty)).then_some(leader)
+    (2 * its.len() >= servers.len() || its.iter().any(|it| !it.is_new)).then_some(leader)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each word is a server: its cluster's letter, in lower case if that is empty, and its
+    /// Each word is a server: its cluster's letter, in lower case if that is new, and its
     /// member's digit. A dash is silent.
     fn check(servers: &str, in_use: Option<char>, expected: Option<char>) {
         let id = |letter: char| ClusterId(letter.to_ascii_uppercase().into());
@@ -66,7 +66,7 @@ mod tests {
             [letter, member] => Some(Identity {
                 cluster: id(letter.into()),
                 member: member.into(),
-                is_empty: letter.is_ascii_lowercase(),
+                is_new: letter.is_ascii_lowercase(),
             }),
             _ => None,
         };
@@ -89,7 +89,7 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_cluster_needs_half_of_the_servers() {
+    fn a_new_cluster_needs_half_of_the_servers() {
         check("b1 - -", None, None);
         check("a1 -", None, Some('A'));
         check("A1 - -", None, Some('A'));

@@ -62,7 +62,7 @@ impl Watch {
                 range_end,
                 limit: PAGE_ENTRIES as i64,
                 revision,
-                keys_only: false,
+                ..RangeRequest::default()
             }),
             prefix,
             revision,
