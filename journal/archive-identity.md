@@ -34,7 +34,8 @@ Log that the archive lacks is a precaution like that for an absent copy, with th
 - **Refuse whenever the archive ends early.** One lost segment would then stop archiving until an operator came. An archive whose own marks reach the recorded end has lost objects,
   and gets them again. One whose marks are behind too is an older copy.
 - **Draw a new claim every few seconds**, so that a snapshot of all machines, etcd's too, is soon stale. An idle cluster would write to etcd for ever, and every small rollback of etcd would stop archiving.
-  Not built. Such a copy can still write to a database that has been quiet since the snapshot. Production's next `flush` fails, and `archive resume` sets those objects aside.
+  Not built. Instead the marks say where their node ran. A node that finds another place there watches them for 7 s, and stands back for good if they change.
+  Refusing outright would have stopped every node that was moved. So such a copy can still write while the original is down, or from the same addresses and folders. Production's next `flush` fails, and `archive resume` sets those objects aside.
 - **Every copy keeps all log that it has not heard to be archived.** Word takes up to 2 s, so a busy database would copy log for nothing. Only the uploader keeps it at once; the others after 10 s.
 - **Step back from a long change** in `user restore`. Nothing records when it began, and a search by time replays the log at each try. It refuses instead.
 - **Refuse every time that an undated release may have misdated.** A late mark looks just like a change after a quiet spell, so that is nearly every time. Only a change that an election follows is doubted,

@@ -98,16 +98,30 @@ class AnotherArchive(OwnerCase):
         self.assert_all_is_restored()
         self.assertEqual(list(bare.iterdir()), [])
 
-    def test_what_a_clone_with_the_coordinators_files_wrote_is_noticed_and_set_aside(self):
+    def copy_of_the_cluster(self):
+        """With the built-in coordinator's files. Both clusters are left stopped."""
         self.begin()
         self.cluster.stop()
         (self.folder / "clone").mkdir()
         clone = Cluster(self.folder / "clone", **self.cluster.options)
         shutil.copytree(self.cluster.dir, clone.dir)
         self.addCleanup(clone.destroy)
+        return clone
+
+    def test_a_clone_with_the_coordinators_files_writes_nothing_beside_the_original(self):
+        clone = self.copy_of_the_cluster()
+        self.cluster.start()
+        self.flush()
         clone.start()
         self.deliver([USER], size=100_000, cluster=clone)
-        self.flush(clone)
+        self.assertIn("another running node", clone.command("archive flush", seconds=120).stderr)
+        self.assert_all_is_restored()
+
+    def test_what_such_a_clone_wrote_while_the_original_was_down_is_set_aside(self):
+        clone = self.copy_of_the_cluster()
+        clone.start()
+        self.deliver([USER], size=100_000, cluster=clone)
+        self.assertEqual(clone.command("archive flush", seconds=120).returncode, 0)
         self.cluster.start()
         self.deliver([USER])
         self.assert_refused("candor archive resume", "archive flush")

@@ -41,8 +41,13 @@ pub struct Saved {
 }
 
 #[derive(Serialize, Deserialize)]
-struct NodeMarks {
-    saved: Saved,
+pub(crate) struct NodeMarks {
+    pub saved: Saved,
+    /// The label's, and where the node ran.
+    #[serde(default)]
+    pub claim: u64,
+    #[serde(default)]
+    pub place: String,
     marks: Vec<CompletenessMark>,
 }
 
@@ -76,8 +81,14 @@ fn merged(marks: impl IntoIterator<Item = CompletenessMark>) -> Vec<Completeness
 
 impl History {
     /// Call it before any request, with what the node has kept. It is to keep later values.
-    pub fn recall(&self, node: u32, kept: Option<Saved>) -> watch::Receiver<Option<Saved>> {
-        _ = self.0.node.set(node);
+    /// `place` is its address and data folder.
+    pub fn recall(
+        &self,
+        node: u32,
+        place: String,
+        kept: Option<Saved>,
+    ) -> watch::Receiver<Option<Saved>> {
+        _ = self.0.node.set((node, place));
         self.0.saved.send_replace(kept);
         self.0.saved.subscribe()
     }
@@ -91,7 +102,7 @@ impl History {
     }
 
     fn own_node(&self) -> u32 {
-        self.0.node.get().copied().unwrap_or_default()
+        self.0.node.get().map_or(0, |it| it.0)
     }
 
     fn own_marks_object(&self) -> String {
@@ -103,14 +114,22 @@ impl History {
         format!("{}/serials/{}", self.description().name(), self.own_node())
     }
 
-    async fn own_marks(&self) -> Result<Option<NodeMarks>> {
-        Ok(damage(self.note(&self.own_marks_object()).await)?.ok())
+    pub(crate) fn place(&self) -> &str {
+        self.0.node.get().map_or("", |it| &it.1)
+    }
+
+    pub(crate) async fn own_marks(&self) -> Result<Option<NodeMarks>> {
+        self.marks_in(self.own_marks_object()).await
     }
 
     /// Whether the archive is from before that write. One object cannot show it: a request that
     /// was given up may be carried out after later ones, and puts that object back.
-    pub(crate) async fn predates(&self, saved: Option<Saved>) -> Result<bool> {
-        let both = saved.zip(self.own_marks().await?);
+    pub(crate) async fn predates(
+        &self,
+        saved: Option<Saved>,
+        own: Option<&NodeMarks>,
+    ) -> Result<bool> {
+        let both = saved.zip(own);
         let Some((saved, _)) = both.filter(|(it, found)| it.is_after(found.saved)) else {
             return Ok(false);
         };
@@ -121,7 +140,8 @@ impl History {
     /// Adds to this node's marks, unless the archive no longer has the id for which they were made.
     pub async fn save_marks(&self, archive: u64, new: &[CompletenessMark]) -> Result<()> {
         let _turn = self.0.saving_marks.lock().await;
-        if self.check_label().await?.id != archive {
+        let label = self.check_label().await?;
+        if label.id != archive {
             return Err(crate::ArchiveError::NotUploading);
         }
         let old = (self.own_marks().await?).filter(|it| it.saved.archive == archive);
@@ -134,7 +154,16 @@ impl History {
             .flat_map(|it| &it[it.len().saturating_sub(MAX_MARKED_TIMELINES)..]);
         let (saved, marks) = (Saved { archive, serial }, newest.copied().collect());
         let object = self.own_marks_object();
-        let bytes = note::encode(&NodeMarks { saved, marks }, &self.seal(&object));
+        let (claim, place) = (label.claim, self.place().to_owned());
+        let bytes = note::encode(
+            &NodeMarks {
+                saved,
+                claim,
+                place,
+                marks,
+            },
+            &self.seal(&object),
+        );
         self.bucket().overwrite(&object, bytes).await?;
         let object = self.own_serial_object();
         let bytes = note::encode(&saved, &self.seal(&object));
@@ -151,16 +180,16 @@ impl History {
         let folder = format!("{}/marks", self.description().name());
         let names = self.bucket().list(&folder).await?.objects.into_iter();
         let nodes = Vec::from_iter(names.filter_map(|(name, _)| name.parse().ok()));
-        let reads = stream::iter(nodes).map(|node| self.marks_by(node));
+        let reads = stream::iter(nodes).map(|node| self.marks_in(self.marks_object(node)));
         let found: Vec<_> = reads.buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
         let found = (found.into_iter().flatten()).filter(|it| it.saved.archive == label.id);
         let marks = found.flat_map(|it| it.marks);
         Ok(Some(merged(marks.filter(|it| it.database == of))))
     }
 
-    async fn marks_by(&self, node: u32) -> Result<Option<NodeMarks>> {
+    async fn marks_in(&self, object: String) -> Result<Option<NodeMarks>> {
         for _ in 0..TORN_READ_TRIES {
-            match damage(self.note(&self.marks_object(node)).await)? {
+            match damage(self.note(&object).await)? {
                 Ok(marks) => return Ok(Some(marks)),
                 Err(damaged) if damaged.flaw == Flaw::Missing => break,
                 Err(_) => tokio::time::sleep(TORN_READ_PAUSE).await,

@@ -90,6 +90,12 @@ pub enum Mismatch {
     )]
     OtherSecret,
     #[error(
+        "another running node writes there as this one, so one of the two is in a copy of the \
+         cluster. Give the copy another archive or none. Only if this is the original, then run \
+         `candor archive resume`"
+    )]
+    Twin,
+    #[error(
         "most other nodes that are up do not find there what this one writes. Is the folder \
          mounted, and the same on every node?"
     )]

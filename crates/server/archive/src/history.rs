@@ -39,10 +39,11 @@ pub(crate) struct Shared {
     pub ownership: watch::Sender<Ownership>,
     /// The fingerprints that pass for the cluster's while its `peer_secret` is being changed.
     pub other_secrets: OnceLock<Vec<[u8; 16]>>,
-    /// Whose marks this process saves, and its last write of them.
-    pub node: OnceLock<u32>,
+    /// Whose marks this process saves and from what place, and its last write of them.
+    pub node: OnceLock<(u32, String)>,
     pub saved: watch::Sender<Option<Saved>>,
     pub saving_marks: tokio::sync::Mutex<()>,
+    pub watched: tokio::sync::Mutex<Option<crate::twins::Watched>>,
 }
 
 /// What the `histories` folder holds.
@@ -70,6 +71,7 @@ impl History {
             node: OnceLock::new(),
             saved: watch::Sender::default(),
             saving_marks: Default::default(),
+            watched: Default::default(),
         }))
     }
 

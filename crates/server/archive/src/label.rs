@@ -84,7 +84,8 @@ impl History {
     /// Fails unless the URL leads to the cluster's archive as it last was, and the cluster owns it.
     pub async fn check_label(&self) -> Result<Label> {
         let (ownership, saved) = (self.ownership(), self.last_saved());
-        let (found, is_behind) = tokio::try_join!(self.stored_label(), self.predates(saved))?;
+        let (found, own) = tokio::try_join!(self.stored_label(), self.own_marks())?;
+        let is_behind = self.predates(saved, own.as_ref()).await?;
         let mismatch = match (ownership, found) {
             (Ownership::Unknown, _) => Mismatch::OwnerUnknown,
             (Ownership::NoArchive, Some(_)) => Mismatch::OtherOwner,
@@ -105,6 +106,8 @@ impl History {
                     Mismatch::OtherSecret
                 } else if ownership != Ownership::Owner(found.label) {
                     Mismatch::OtherOwner
+                } else if self.has_twin(ours, own.as_ref()).await? {
+                    Mismatch::Twin
                 } else {
                     return Ok(ours);
                 }

@@ -20,6 +20,7 @@ mod rules;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod twins;
 mod unlabelled;
 mod upload;
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use candor_archive::{Beginning, History, Saved};
+use candor_config::Config;
 use candor_config::data_folder::{read_checked, write_checked};
-use candor_replica::NodeId;
 use tokio::task::spawn_blocking;
 
 const FILE: &str = "known-archive";
@@ -19,14 +19,16 @@ const WRITE_EVERY: Duration = Duration::from_secs(60);
 /// how far the log had got. Returns what a release without labels left there, if for this URL.
 pub async fn keep(
     history: &History,
-    node: NodeId,
+    config: &Config,
     folder: PathBuf,
 ) -> anyhow::Result<Option<Beginning>> {
     let path = folder.join(FILE);
     let text = spawn_blocking(move || read_checked(&path)).await?;
     let text = text.ok().flatten().unwrap_or_default();
     let kept: Option<Saved> = serde_json::from_str(&text).ok();
-    let mut saved = history.recall(node.0, kept);
+    let address = (config.cluster.members.get(&config.node)).map_or("", |it| &it.peer);
+    let runs_at = format!("{address} {}", folder.display());
+    let mut saved = history.recall(config.node.0, runs_at, kept);
     tokio::spawn(async move {
         while saved.changed().await.is_ok() {
             let Some(saved) = *saved.borrow_and_update() else {

@@ -92,7 +92,7 @@ async fn serve(
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
     let unlabelled = match &archive {
-        Some((history, _)) => known_archive::keep(history, node, folder.path.clone()).await?,
+        Some((history, _)) => known_archive::keep(history, &config, folder.path.clone()).await?,
         None => None,
     };
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));

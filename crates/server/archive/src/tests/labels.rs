@@ -111,7 +111,7 @@ async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_ar
         for (found, is_real) in [("new", true), ("old", false), ("new", true)] {
             volumes.mount(found);
             let restarted = volumes.node(node.ownership());
-            restarted.recall(0, node.last_saved());
+            restarted.recall(0, String::new(), node.last_saved());
             node = restarted;
             let expected = (!is_real).then_some(Mismatch::OlderCopy);
             assert_eq!(mismatch(node.join().await), expected);
@@ -211,5 +211,29 @@ async fn a_node_vouches_only_for_the_unlabelled_archive_that_it_had() {
         });
         let known: Beginning = serde_json::from_value(known).unwrap();
         assert_eq!(node.began_as(known).await.unwrap(), matches, "{volume}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_at_another_place_writes_only_if_the_first_is_silent() {
+    for is_first_running in [true, false] {
+        let mut rig = Rig::new();
+        rig.stop();
+        let (first, second) = (rig.history.clone(), rig.reader());
+        second.recall(0, "elsewhere".into(), None);
+        save_marks(&first).await.unwrap();
+        let run_first = async {
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            if is_first_running {
+                save_marks(&first).await.unwrap();
+            }
+        };
+        let (joined, ()) = tokio::join!(second.join(), run_first);
+        let expected = is_first_running.then_some(Mismatch::Twin);
+        assert_eq!(mismatch(joined), expected);
+        // By now the first has stopped.
+        assert_eq!(mismatch(save_marks(&second).await), expected);
+        take_over(&second, Takeover::Resume).await.unwrap();
+        save_marks(&second).await.unwrap();
     }
 }
