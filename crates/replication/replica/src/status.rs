@@ -83,8 +83,8 @@ pub struct KeptLog {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum KeptLogAlarm {
     #[error(
-        "it cannot keep all the log for a copy that is away or unsound, and gives up the oldest. \
-         No mail is lost, but less could be rebuilt if this disk lies. Restore the third copy, or make room"
+        "it cannot keep all the log for the archive, or for a copy that is away or unsound, and gives up the oldest. \
+         No mail is lost, but less could be rebuilt if this disk lies. Bring that back, or make room"
     )]
     OutOfRoom,
     #[error(
