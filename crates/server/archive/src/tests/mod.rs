@@ -1,6 +1,7 @@
 mod damage;
 mod doubt;
 mod ends;
+mod forcings;
 mod histories;
 mod joints;
 mod labels;
