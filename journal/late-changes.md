@@ -59,4 +59,8 @@ A client that left unseen within 2 s could still destroy what was saved after it
 | **Probe once the client's kernel has been silent for 0.1 s** | Chosen. Acknowledgements of earlier responses count, so a live pipeline pays nothing |
 
 None of the others was built. The position that a change names is now at most 0.1 s later than a sign of life. The `\Seen` of a FETCH and ManageSieve's changes go by the same rule.
-So does deleting an account, which goes on only just after each answer to a TCP keepalive. Other edits of an account keep their 2 s: hashing a password alone can take 0.1 s, and would cost a second each time.
+So does an operator's edit of an account, which is sent only just after a packet of its client, such as the answer to a TCP keepalive.
+At first only deletion was: the whole request stood still during a silence, and hashing a password alone can take 0.1 s. But a late `resume` then lifted a later suspension.
+Now only the sending waits, as in IMAP. After a slow hash that costs up to a second, once.
+
+The last 0.1 s stay. A position taken when the command arrives would not close them, since the command may have been on its way as long. Only a probe before every sending would.

@@ -28,6 +28,6 @@ it doubles each write, and restoring it has no bound.
 
 **Cost.** Each try is three small changes and a read of the message. Queueing reads the account's other records, 256 at most. Speed was not measured.
 
-**Left.** `user export`, `user salvage` and `user restore` do not copy an outbox. A cluster that is restored to an earlier time sends again what waited then.
+**Missed.** Exports and restores [left the outbox behind](bugs/exports-left-the-outbox-behind.md).
 
 **Tests.** `test_outbox`, and `outbox` among `mail`'s tests and its quarantine's.

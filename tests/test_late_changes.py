@@ -352,6 +352,18 @@ class PausedNode(ClusterCase):
         time.sleep(4)
         self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)
 
+    def test_an_operator_who_left_unseen_within_a_second_lifts_no_later_suspension(self):
+        active, sender = self.active_and_passive()
+        time.sleep(2.5)
+        admin = connect(sender.entry["admin"], 10)
+        sender.pause()
+        admin.sendall(f"POST /v1/users/{USER}/resume HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {sender.token}\r\n\r\n".encode())
+        self.leave_unseen(sender, admin)
+        active.admin("POST", f"/v1/users/{USER}/suspend")
+        sender.resume()
+        time.sleep(4)
+        self.assertTrue(active.admin("GET", f"/v1/users/{USER}")["suspended"])
+
     def test_a_command_is_run_though_its_probe_takes_longer_than_a_call_may(self):
         _, sender = self.active_and_passive()
         waiter, router = sender.imap(USER), self.cluster.network.router

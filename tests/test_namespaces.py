@@ -79,6 +79,15 @@ class Namespaces(test_migration_reports.Moving):
         self.assertIn('prefix "INBOX." and separator \'.\'', self.export(back))
         self.assertEqual(apps.sync(back.address), [0, 0])
 
+    def test_a_pass_after_the_cut_over_renames_no_folder_under_apps_and_scripts(self):
+        dovecot, _ = self.filled("", ".")
+        self.assertEqual(self.migrate(dovecot, "--final"), (0, "identical"))
+        self.cluster.command("user namespace", USER, "--separator", "/")
+        ManageSieve(self.node, USER).install('require "fileinto"; fileinto "Bills/2026";')
+        self.assertEqual(self.migrate(dovecot), (0, "identical"), self.report)
+        self.node.lmtp().deliver(USER, mail.message("filtered"))
+        self.assertEqual(len(self.node.imap(USER).bodies("Bills/2026")), 2)
+
     def test_an_exclusion_and_a_script_name_folders_as_the_source_did(self):
         dovecot, _ = self.filled("INBOX.", ".")
         for excluded in ("INBOX.Bills", "INBOX/Bills", "Bills"):

@@ -88,6 +88,18 @@ class Outbox(test_sieve.SieveCase):
         self.assertEqual(mail.without_trace(message), numbered(1))
         self.assertRegex(notice, rb"(?s)could not be redirected.*far@lapsed\.test.*450.*Subject: 1\r\n")
 
+    def test_a_repeat_is_marked_though_its_note_has_expired(self):
+        self.begin('redirect "far@away.test";', "mute")
+        self.assertEqual(self.codes(numbered(1)), [250])
+        for node in self.nodes:
+            node.kill()
+        self.relay.mood = "250"
+        self.jump(8 * DAY)
+        for node in self.nodes:
+            node.start()
+        wait_until(lambda: len(self.relay.taken) > 1, "the repeat")
+        self.assertTrue(self.relay.taken[-1][2].startswith(REPEAT))
+
     def test_a_copy_is_saved_at_once_and_a_later_refusal_adds_only_a_notice(self):
         self.begin('redirect :copy "far@lapsed.test";', "450")
         self.assertEqual(self.codes(numbered(1)), [250])

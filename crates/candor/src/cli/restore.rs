@@ -193,6 +193,12 @@ pub async fn user(
     for name in &done.scripts_left_out {
         say(format_args!("left out: the Sieve script {name:?}"));
     }
+    if done.unsent_redirects > 0 {
+        let waited = count(done.unsent_redirects, "message");
+        say(format_args!(
+            "put in INBOX, and did not redirect: {waited} from the outbox"
+        ));
+    }
     let messages = count(done.messages, "message");
     say(format_args!(
         "put back {messages} ({})",

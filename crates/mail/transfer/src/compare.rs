@@ -63,6 +63,7 @@ pub async fn compare(
     };
     if let (Some(theirs), Some(ours)) = (&theirs.namespace, &ours.namespace)
         && theirs != ours
+        && !copied.keeps_namespace
     {
         note("*", &format!("the copy has {ours}, not {theirs}"), false);
     }

@@ -13,6 +13,7 @@ pub mod imap;
 pub mod maildir;
 mod names;
 mod omission;
+mod outbox;
 mod pass;
 mod plan;
 mod pump;
@@ -25,6 +26,7 @@ pub use compare::{Comparison, Difference, Strictness, compare};
 pub use error::{Error, Result};
 pub use hidden::Unhidden;
 pub use omission::{Omission, Omitted};
+pub use outbox::Unsent;
 pub use pass::{MigrationPass, Outcome};
 pub use pump::{Progress, Sink, pump};
 pub use source::{

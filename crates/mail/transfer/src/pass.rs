@@ -45,6 +45,8 @@ pub struct Outcome {
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
     pub kept: u64,
     pub kept_folders: u64,
+    /// For the same reason, it shows another prefix or separator than the source.
+    pub(crate) keeps_namespace: bool,
     /// The folders that have another UIDVALIDITY than the source, with that.
     pub(crate) renumbered: BTreeMap<String, UidValidity>,
     /// What the source was like when it was copied.
@@ -98,8 +100,17 @@ impl MigrationPass<'_> {
             let examined = examine(source, account, folder, plan.keeps_all).await;
             folder.is_diverged = examined.map_err(Error::in_folder(&name))?;
         }
-        if let Some(namespace) = new_namespace {
-            account.set_namespace(namespace).await?;
+        match new_namespace {
+            // Its apps and scripts have come to use the names that it shows.
+            Some(theirs) if plan.keeps_all => {
+                outcome.keeps_namespace = true;
+                outcome.left_out.insert(Omitted::Unwanted.of(format!(
+                    "the source's {theirs}, since the account is cut over with {own_namespace}; \
+                     see `candor user namespace`"
+                )));
+            }
+            Some(namespace) => account.set_namespace(namespace).await?,
+            None => {}
         }
         // New folders are closed before any is filled. A missing one would look deleted to a client.
         // The highest is first, so that a fresh UIDVALIDITY is none of the others'.

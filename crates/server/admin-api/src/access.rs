@@ -7,12 +7,13 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use candor_auth::app_password;
 use candor_login::read_record;
 use candor_mail::{AccessEdit, AppPassword, Change};
 use serde::{Deserialize, Serialize};
 
+use super::connection::Operator;
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
 
@@ -49,13 +50,18 @@ pub(super) fn routes() -> Router<Arc<Admin>> {
 
 async fn suspend(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, AccessEdit::Suspend).await
+    edit(&admin, operator, &address, AccessEdit::Suspend).await
 }
 
-async fn resume(State(admin): Shared, Path(address): Path<String>) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, AccessEdit::Resume).await
+async fn resume(
+    State(admin): Shared,
+    Extension(operator): Extension<Operator>,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    edit(&admin, operator, &address, AccessEdit::Resume).await
 }
 
 async fn list(
@@ -76,6 +82,7 @@ async fn list(
 
 async fn add(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<(StatusCode, Json<MadeAppPassword>), ApiError> {
@@ -86,18 +93,29 @@ async fn add(
         digest,
         created_unix_seconds: (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs()),
     };
-    edit(&admin, &address, AccessEdit::AddAppPassword(new)).await?;
+    edit(&admin, operator, &address, AccessEdit::AddAppPassword(new)).await?;
     Ok((StatusCode::CREATED, Json(MadeAppPassword { password })))
 }
 
 async fn revoke(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path((address, name)): Path<(String, String)>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, AccessEdit::RevokeAppPassword { name }).await
+    edit(
+        &admin,
+        operator,
+        &address,
+        AccessEdit::RevokeAppPassword { name },
+    )
+    .await
 }
 
-async fn edit(admin: &Admin, address: &str, edit: AccessEdit) -> Result<StatusCode, ApiError> {
-    (admin.change(&address.parse()?, Change::EditAccess(edit))).await?;
-    Ok(StatusCode::NO_CONTENT)
+async fn edit(
+    admin: &Admin,
+    operator: Operator,
+    address: &str,
+    edit: AccessEdit,
+) -> Result<StatusCode, ApiError> {
+    super::users::edit(admin, operator, address, Change::EditAccess(edit)).await
 }

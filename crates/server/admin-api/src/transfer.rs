@@ -1,5 +1,6 @@
 //! What `candor migrate` and `candor user export` ask of an account, and special uses.
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
@@ -9,6 +10,7 @@ use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use serde::{Deserialize, Serialize};
 
+use super::connection::Operator;
 use super::error::parse_body;
 use super::{ApiError, Shared};
 
@@ -58,6 +60,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Quarantined
                 | Query::Scripts
                 | Query::Outbox { .. }
+                | Query::OutboxContent { .. }
                 | Query::Namespace
                 | Query::Hidden { .. }
                 | Query::HiddenContent { .. }
@@ -78,6 +81,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
 
 pub(super) async fn set_uses(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
@@ -88,6 +92,5 @@ pub(super) async fn set_uses(
         let rule = || format!("{word:?} is not one of archive, drafts, junk, sent and trash");
         (known.map(|it| all.with(it.0))).ok_or_else(|| ApiError::BadRequest(rule()))
     })?;
-    (admin.change(&address.parse()?, Change::SetUses { name, uses })).await?;
-    Ok(StatusCode::NO_CONTENT)
+    super::users::edit(&admin, operator, &address, Change::SetUses { name, uses }).await
 }

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{self, Path, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use candor_disk::DatabaseId;
 use candor_login::{Secret, read_record};
-use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal};
+use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
 use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
+use super::connection::Operator;
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
 
@@ -167,31 +168,46 @@ pub(super) async fn show(
 
 pub(super) async fn set_password(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let new: NewPassword = parse_body(&body)?;
     let hash = admin.hash(secret(new.password, new.password_hash)?).await?;
-    edit(&admin, &address, Change::SetPassword { hash }).await
+    edit(&admin, operator, &address, Change::SetPassword { hash }).await
 }
 
 pub(super) async fn set_quota(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let NewQuota { quota_bytes: bytes } = parse_body(&body)?;
-    edit(&admin, &address, Change::SetQuota { bytes }).await
+    edit(&admin, operator, &address, Change::SetQuota { bytes }).await
 }
 
 pub(super) async fn delete(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, Change::DeleteAccount).await
+    edit(&admin, operator, &address, Change::DeleteAccount).await
 }
 
-async fn edit(admin: &Admin, address: &str, change: Change) -> Result<StatusCode, ApiError> {
-    admin.change(&address.parse()?, change).await?;
+/// For a change that overwrites or destroys, and so must not be sent once its operator has gone.
+pub(super) async fn edit(
+    admin: &Admin,
+    mut operator: Operator,
+    address: &str,
+    change: Change,
+) -> Result<StatusCode, ApiError> {
+    let request = Request {
+        account: address.parse()?,
+        incarnation: None,
+        operation: Operation::Change(change),
+        watch: None,
+    };
+    admin.service.call_for(request, &mut operator).await?;
     Ok(StatusCode::NO_CONTENT)
 }

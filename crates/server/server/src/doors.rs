@@ -140,12 +140,11 @@ impl Doors {
         };
         // Anybody may stay for ever by asking for `/healthz`, so a plain limit would not do.
         let crowd = Crowd::new(ADMIN_SESSIONS);
-        let host = service.host.clone();
         tokio::spawn(self.admin.serve(move |stream, peer| {
-            let (entrance, router, host) = (entrance.clone(), router.clone(), host.clone());
+            let (entrance, router) = (entrance.clone(), router.clone());
             crowd.admit(peer.ip(), async move {
                 let socket = socket2::SockRef::from(&stream).try_clone().ok()?;
-                admin::serve(entrance.admit(stream).await?, socket, router, host)
+                admin::serve(entrance.admit(stream).await?, socket, router)
                     .await
                     .ok()
             })

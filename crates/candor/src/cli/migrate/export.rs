@@ -6,8 +6,8 @@ use anyhow::bail;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, Namespace};
 use candor_process::say;
-use candor_transfer::maildir::{MaildirSource, export};
-use candor_transfer::{Progress, Strictness, compare};
+use candor_transfer::maildir::{MaildirSource, add_to_inbox, export};
+use candor_transfer::{Progress, Strictness, Unsent, compare};
 
 use super::remote;
 use super::report::{Report, progress_bar, showing};
@@ -29,6 +29,10 @@ impl Export {
             Progress::default(),
         );
         let work = async {
+            let mut unsent = Vec::new();
+            for queued in account.outbox().await? {
+                unsent.extend(account.unsent(queued).await?);
+            }
             let mut outcome = export(&mut account, &self.target, &progress).await?;
             outcome
                 .left_out
@@ -39,6 +43,10 @@ impl Export {
             };
             let mut written = MaildirSource::new(self.target.clone());
             let comparison = compare(&mut account, &mut written, &outcome, strictness).await?;
+            for it in Unsent::without_duplicates(unsent) {
+                add_to_inbox(&self.target, &it)?;
+                outcome.left_out.insert(it.omission());
+            }
             candor_transfer::Result::Ok((outcome, comparison))
         };
         let both = showing(&progress_bar(), &progress, work).await?;
@@ -48,11 +56,7 @@ impl Export {
         if namespace != Namespace::PLAIN {
             say(format_args!("Dovecot must serve it with {namespace}"));
         }
-        if hidden > 0 {
-            say(format_args!(
-                "not exported: {hidden} that a migration has hidden; see `candor user hidden`"
-            ));
-        }
+        tell_of_hidden(hidden);
         if !report.problems.is_empty() {
             bail!(
                 "{} was written, but differs from the account",
@@ -66,5 +70,13 @@ impl Export {
             );
         }
         Ok(())
+    }
+}
+
+pub(super) fn tell_of_hidden(messages: usize) {
+    if messages > 0 {
+        say(format_args!(
+            "not exported: {messages} that a migration has hidden; see `candor user hidden`"
+        ));
     }
 }

@@ -74,7 +74,7 @@ async fn give_up_redirects(remote: &impl MailService, address: &Address) -> anyh
         bail!("the node's answer makes no sense");
     };
     let mut given_up = 0;
-    for Redirect { id, sender, to, .. } in redirects {
+    for Redirect { id, sender, to, .. } in redirects.into_iter().map(|it| it.redirect) {
         let name = format!("the redirect to {to:?} of a message from {sender:?}");
         let change = Operation::Change(Change::GiveUpRedirect { id });
         match once_sources_answer(|| remote.ask(address, change.clone())).await {

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
-use candor_mail::{Change, HiddenMessage};
+use candor_mail::{Change, HiddenMessage, Redirect};
 use candor_process::say;
 use candor_protocol::MailService;
-use candor_transfer::maildir::export;
+use candor_transfer::maildir::{add_to_inbox, export};
 use candor_transfer::{Account, Error, Listing, Mail, Progress, Result, Source};
-use candor_transfer::{SourceFolder, Summary, Survey};
+use candor_transfer::{SourceFolder, Summary, Survey, Unsent};
 
 use super::remote::Remote;
 use super::report::{progress_bar, showing};
@@ -69,8 +69,13 @@ impl Salvage {
             lost_messages: BTreeMap::new(),
         };
         let progress = Progress::default();
+        let (unsent, lost_redirects) = source.outbox().await?;
         let work = export(&mut source, &self.target, &progress);
-        let outcome = showing(&progress_bar(), &progress, work).await?;
+        let mut outcome = showing(&progress_bar(), &progress, work).await?;
+        for it in unsent {
+            add_to_inbox(&self.target, &it)?;
+            outcome.left_out.insert(it.omission());
+        }
         let (messages, size) = (
             count(outcome.copied, "message"),
             ByteSize(outcome.copied_bytes),
@@ -103,7 +108,10 @@ impl Salvage {
                 uid.0
             ));
         }
-        let lost_hidden = source.lost_hidden().await?;
+        (lost_redirects.iter()).for_each(|it| say(format_args!("LOST: {it}")));
+        let hidden = unless_lost(source.account.hidden().await)?.unwrap_or_default();
+        super::export::tell_of_hidden(hidden.len());
+        let lost_hidden = source.lost_among(hidden).await?;
         for it in &lost_hidden {
             say(format_args!(
                 "LOST: the hidden UID {} of {:?}",
@@ -133,6 +141,7 @@ impl Salvage {
             && source.lost_messages.is_empty()
             && source.lost_entries.is_empty()
             && lost_hidden.is_empty()
+            && lost_redirects.is_empty()
             && outcome.left_out.is_empty();
         anyhow::ensure!(is_whole, PartlySalvaged);
         Ok(())
@@ -166,10 +175,27 @@ fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 impl Readable {
+    /// What can be read of it, and the names of what can't.
+    async fn outbox(&self) -> Result<(Vec<Unsent>, Vec<String>)> {
+        let Some(outbox) = unless_lost(self.account.outbox().await)? else {
+            return Ok((Vec::new(), vec!["any redirects in the outbox".into()]));
+        };
+        let (mut unsent, mut lost) = (Vec::new(), Vec::new());
+        for queued in outbox {
+            let Redirect { to, sender, .. } = &queued.redirect;
+            let name = format!("the redirect to {to:?} of a message from {sender:?}");
+            match unless_lost(self.account.unsent(queued).await)? {
+                Some(it) => unsent.extend(it),
+                None => lost.push(name),
+            }
+        }
+        Ok((Unsent::without_duplicates(unsent), lost))
+    }
+
     /// Hidden mail is not exported, but a page that it has lost holds the mailbox like any other.
-    async fn lost_hidden(&self) -> Result<Vec<HiddenMessage>> {
+    async fn lost_among(&self, hidden: Vec<HiddenMessage>) -> Result<Vec<HiddenMessage>> {
         let mut lost = Vec::new();
-        for message in unless_lost(self.account.hidden().await)?.unwrap_or_default() {
+        for message in hidden {
             if unless_lost(self.account.hidden_content(&message).await)?.is_none() {
                 lost.push(message);
             }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Address, NewMessage, SendingId};
+use super::{Address, InternalDate, NewMessage, SendingId};
 
 /// Beyond either, a delivery gets "try again". No quota counts an outbox.
 pub const MAX_OUTBOX_REDIRECTS: usize = 256;
@@ -18,6 +18,18 @@ pub struct Redirect {
     pub to: String,
     /// When it was first put off. Absent until two clocks have agreed.
     pub since_unix_seconds: Option<u64>,
+}
+
+/// A redirect as its outbox lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuedRedirect {
+    pub redirect: Redirect,
+    pub bytes: u64,
+    pub date: InternalDate,
+    /// Otherwise the outbox has the account's only copy of the message.
+    pub is_filed: bool,
+    /// A restore or a forced activation has since dropped some history, and with it any note of a sending.
+    pub is_from_earlier_timeline: bool,
 }
 
 /// An entry in a database's schedule of redirects. It may outlast its redirect, and its account.

@@ -84,7 +84,7 @@ pub enum Answer {
     Script(Result<Bytes, ScriptRefusal>),
     Sending(Sending),
     Revival(Revival),
-    Redirects(Vec<Redirect>),
+    Redirects(Vec<QueuedRedirect>),
     DueRedirects(Vec<DueRedirect>),
     Namespace(Namespace),
     Hidden(Vec<HiddenMessage>),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{FolderId, ModSeq, Query, Uid, UidSet};
+use super::{FolderId, ModSeq, Query, SendingId, Uid, UidSet};
 
 /// Each is the [`Query`] of that name. A query within a query could nest without bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,13 @@ pub enum Salvaging {
         uid: Uid,
         offset: u64,
         length: u64,
+    },
+    Outbox {
+        only: Option<SendingId>,
+    },
+    OutboxContent {
+        id: SendingId,
+        offset: u64,
     },
 }
 
@@ -66,6 +73,8 @@ impl Query {
                 offset,
                 length,
             },
+            Self::Outbox { only } => Salvaging::Outbox { only },
+            Self::OutboxContent { id, offset } => Salvaging::OutboxContent { id, offset },
             other => return other,
         })
     }
@@ -103,6 +112,8 @@ impl Salvaging {
                 offset,
                 length,
             },
+            Self::Outbox { only } => Query::Outbox { only },
+            Self::OutboxContent { id, offset } => Query::OutboxContent { id, offset },
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Delivering one message to several folders and the outbox, which share its bytes.
 
-use candor_store::WritePages;
+use candor_store::{Epoch, WritePages};
 
 use crate::account::disk_space;
 use crate::account::limits;
@@ -20,6 +20,7 @@ impl Mailbox<'_> {
         filings: &[Filing],
         redirects: &[Redirect],
         message: &NewMessage,
+        timeline: Epoch,
     ) -> Result<()> {
         if !(1..=MAX_FILINGS).contains(&filings.len().max(redirects.len())) {
             return Err(Stop::invalid(
@@ -64,7 +65,7 @@ impl Mailbox<'_> {
             edit.add(pages, entry)?;
             edit.finish(pages, &mut self.header)?;
         }
-        self.queue(pages, redirects, message, first)?;
+        self.queue(pages, redirects, message, first, timeline)?;
         self.save(pages)
     }
 }

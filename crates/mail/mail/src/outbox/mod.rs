@@ -3,7 +3,7 @@
 
 pub(crate) mod schedule;
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
 
 use crate::account::mailbox::Mailbox;
@@ -14,7 +14,7 @@ use crate::message::stored;
 use crate::schema::{Entry, Queued, keys, records};
 use crate::{
     Address, DueRedirect, Flags, INBOX, MAX_OUTBOX_BYTES, MAX_OUTBOX_REDIRECTS, ModSeq, NewMessage,
-    OutboxStep, PIECE_BYTES, Packed, Redirect, Refusal, SendingId,
+    OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Redirect, Refusal, SendingId,
 };
 
 /// Between these, a redirect waits half as long again as it has waited so far.
@@ -50,13 +50,21 @@ impl Mailbox<'_> {
         &self,
         pages: &mut dyn ReadPages,
         only: Option<SendingId>,
-    ) -> Result<Vec<Redirect>> {
+        timeline: Epoch,
+    ) -> Result<Vec<QueuedRedirect>> {
         let found = match (self.tree, only) {
             (Some(tree), None) => all(pages, tree)?,
             (_, Some(id)) => Vec::from_iter(self.queued(pages, id)?),
             (None, None) => Vec::new(),
         };
-        Ok(found.into_iter().map(|it| it.redirect).collect())
+        let listed = found.into_iter().map(|it| QueuedRedirect {
+            bytes: it.bytes,
+            date: it.entry().date,
+            is_filed: it.is_filed,
+            is_from_earlier_timeline: it.timeline != timeline,
+            redirect: it.redirect,
+        });
+        Ok(listed.collect())
     }
 
     pub fn outbox_content(
@@ -78,6 +86,7 @@ impl Mailbox<'_> {
         redirects: &[Redirect],
         message: &NewMessage,
         filed: Option<Entry>,
+        timeline: Epoch,
     ) -> Result<()> {
         let (tree, is_filed, mut shared) = (self.tree()?, filed.is_some(), filed);
         for redirect in redirects {
@@ -103,6 +112,7 @@ impl Mailbox<'_> {
                 bytes: entry.bytes,
                 structure_bytes: entry.structure_bytes,
                 arrived_unix_seconds: entry.date.unix_seconds as u64,
+                timeline,
             };
             records::put(pages, tree, &keys::outbox(redirect.id), &queued)?;
             schedule::add(pages, &queued.due(self.address))?;

@@ -85,7 +85,7 @@ pub(crate) fn query(
             *unix_seconds,
             after.as_ref(),
         )?),
-        &Query::Outbox { only } => Answer::Redirects(open(pages)?.outbox(pages, only)?),
+        &Query::Outbox { only } => Answer::Redirects(open(pages)?.outbox(pages, only, timeline)?),
         &Query::OutboxContent { id, offset } => {
             Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
         }
@@ -344,7 +344,7 @@ fn apply(
             filings,
             redirects,
             message,
-        } => open(pages)?.file(pages, filings, redirects, message)?,
+        } => open(pages)?.file(pages, filings, redirects, message, now.timeline)?,
         Change::EditOutbox { id, step } => {
             let mailbox = directory::find(pages, address)?.map(|_| open(pages));
             outbox::edit(pages, address, mailbox.transpose()?, *id, step)?

@@ -1,5 +1,7 @@
 //! The record of a redirect in an account's outbox.
 
+use candor_store::Epoch;
+
 use super::records::Record;
 use super::tagged::{fields, record};
 use super::{Entry, StoredId};
@@ -16,6 +18,8 @@ record! {
         5 => bytes: u64,
         6 => structure_bytes: u32,
         7 => arrived_unix_seconds: u64,
+        /// In which it was queued.
+        8 => timeline: Epoch,
     }
 }
 

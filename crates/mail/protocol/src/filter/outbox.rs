@@ -16,7 +16,7 @@ use futures_util::stream::{self, StreamExt};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::relay::Failure;
-use super::sending::{DAY_SECONDS, redirect_once};
+use super::sending::{DAY_SECONDS, REDIRECT_KEPT_SECONDS, redirect_once};
 use super::{Memory, Settings};
 use crate::{MailService, pace};
 
@@ -52,22 +52,33 @@ async fn retry(
     })
     .await?;
     let query = Operation::Query(Query::Outbox { only: Some(id) });
-    let redirect = match service.ask(account, query).await {
+    let queued = match service.ask(account, query).await {
         Ok(Answer::Redirects(mut found)) => found.pop(),
         Err(refusal) if refusal.is_temporary() => return Err(refusal),
         _ => None,
     };
-    let Some(redirect) = redirect else {
+    let Some(queued) = queued else {
         return Ok(());
     };
+    let redirect = queued.redirect;
+    let waited = now.saturating_sub(redirect.since_unix_seconds.unwrap_or(now));
+    let may_lack_note = queued.is_from_earlier_timeline || waited >= REDIRECT_KEPT_SECONDS;
     let (message, _claims) = read(service, &settings.memory, due).await?;
     let sent = match &settings.relay {
         Some(relay) => {
-            redirect_once(service, relay, account, &redirect, [&message, b""], now).await?
+            redirect_once(
+                service,
+                relay,
+                account,
+                &redirect,
+                [&message, b""],
+                now,
+                may_lack_note,
+            )
+            .await?
         }
         None => Err(std::io::Error::other("this server has no relay any more").into()),
     };
-    let waited = now.saturating_sub(redirect.since_unix_seconds.unwrap_or(now));
     let step = match sent {
         Ok(()) => OutboxStep::Remove,
         Err(failure)

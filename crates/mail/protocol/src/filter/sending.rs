@@ -16,7 +16,7 @@ use crate::{MailService, pace};
 
 pub(super) const DAY_SECONDS: u64 = 24 * 60 * 60;
 /// Longer than mail servers go on trying, and than the outbox does.
-const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
+pub(super) const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
 /// A response that takes the relay longer goes on alone, as do all others meanwhile.
 const RESPONSE_WAIT: Duration = Duration::from_secs(2);
 const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
@@ -71,7 +71,17 @@ impl<S: MailService> Sender<'_, S> {
                 continue;
             };
             let message = [&filtering.trace[..], kept];
-            match redirect_once(self.service, self.relay, account, &redirect, message, now).await? {
+            match redirect_once(
+                self.service,
+                self.relay,
+                account,
+                &redirect,
+                message,
+                now,
+                false,
+            )
+            .await?
+            {
                 Ok(()) => {}
                 Err(Failure::Refused(_)) => unsent.is_any_refused = true,
                 Err(failure) => {
@@ -154,6 +164,7 @@ impl<S: MailService> Sender<'_, S> {
 }
 
 /// `message` begins with its trace. The outer error is the database's, and the inner the relay's.
+/// It is marked as a repeat also if the account `may_lack_note` of an earlier sending.
 pub(super) async fn redirect_once(
     service: &impl MailService,
     relay: &Relay,
@@ -161,6 +172,7 @@ pub(super) async fn redirect_once(
     redirect: &Redirect,
     [start, rest]: [&[u8]; 2],
     unix_seconds: u64,
+    may_lack_note: bool,
 ) -> Result<Result<(), Failure>, Refusal> {
     let Redirect { id, cause, .. } = *redirect;
     let step = SendingStep::Begin {
@@ -171,7 +183,11 @@ pub(super) async fn redirect_once(
     let Some(is_in_doubt) = begin(service, account, id, step).await? else {
         return Ok(Ok(()));
     };
-    let mark = if is_in_doubt { REPEAT_FIELD } else { "" };
+    let mark = if is_in_doubt || may_lack_note {
+        REPEAT_FIELD
+    } else {
+        ""
+    };
     // Only the last server of a message's way adds Return-Path, which is the trace's first line.
     let start = start
         .splitn(2, |&it| it == b'\n')

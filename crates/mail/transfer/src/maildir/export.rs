@@ -15,11 +15,11 @@ use candor_mail::INBOX;
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
-use crate::Omitted;
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
 use crate::pump::{listed_bytes, off_thread};
 use crate::{Error, Listing, Mail, Outcome, Progress, Result, Sink, Source, SourceFolder, pump};
+use crate::{Omitted, Unsent};
 
 const MAX_FILE_NAME_BYTES: usize = 255;
 
@@ -55,6 +55,27 @@ pub async fn export(
     written
         .await
         .inspect_err(|_| _ = fs::remove_dir_all(&draft))
+}
+
+/// Gives an exported Maildir a message that no folder has. Its server will take it for new mail.
+pub fn add_to_inbox(root: &Path, unsent: &Unsent) -> Result<()> {
+    let Some(content) = &unsent.only_copy else {
+        return Ok(());
+    };
+    let (seconds, id) = (unsent.queued.date.unix_seconds, unsent.queued.redirect.id);
+    let name = format!(
+        "{}.R{:032x}.candor",
+        seconds.max(0),
+        u128::from_be_bytes(id.0)
+    );
+    let [draft, path] = ["tmp", "new"].map(|part| root.join(part).join(&name));
+    let add = || {
+        write_message(&draft, content, seconds)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, &path)?;
+        File::open(root.join("new"))?.sync_all()
+    };
+    add().map_err(Error::file::<io::Error>(&path))
 }
 
 async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Result<Outcome> {

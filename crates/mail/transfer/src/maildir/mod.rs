@@ -6,6 +6,6 @@ mod format;
 mod index_log;
 mod source;
 
-pub use export::export;
+pub use export::{add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;

@@ -6,6 +6,7 @@
 //! first stopped.
 
 mod fenced;
+mod outbox;
 mod reader;
 pub mod set_aside;
 #[cfg(test)]
@@ -20,7 +21,7 @@ use axum::extract::{Path, State};
 use candor_archive::{ArchiveError, UnixMs};
 use candor_login::EXTERNAL;
 use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
-use candor_mail::{InternalDate, Revival, SEPARATOR, ScriptEdit, Uses};
+use candor_mail::{INBOX, InternalDate, Revival, SEPARATOR, ScriptEdit, Uses};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,8 @@ pub struct UserRestored {
     pub folders_created: Vec<String>,
     /// Each has no mail to put back, and comes with why it was refused.
     pub folders_left_out: Vec<(String, String)>,
+    /// So many of the messages were only in the outbox. They are in INBOX, and are not redirected.
+    pub unsent_redirects: u64,
     pub messages: u64,
     pub bytes: u64,
 }
@@ -202,6 +205,14 @@ async fn restore(
                 )));
             }
             (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
+        }
+    }
+    // Otherwise its own outbox has seen to them.
+    if is_made_anew || !is_same_timeline {
+        for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
+            put_back(&service, &budget, (&user, INBOX), &mut then, &message).await??;
+            (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
+            done.unsent_redirects += 1;
         }
     }
     let present = now.scripts().await?;

@@ -7,7 +7,7 @@ use candor_archive::Snapshot;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
 use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query, Request};
-use candor_mail::{Uid, UidSet, Unanswered};
+use candor_mail::{SendingId, Uid, UidSet, Unanswered};
 use candor_store::Epoch;
 
 use super::set_aside::OpenCopy;
@@ -29,6 +29,8 @@ pub(super) enum Reader<'a> {
 pub(super) struct Message {
     pub folder: FolderId,
     pub uid: Uid,
+    /// If present, the message is in the outbox, and has no folder or UID.
+    pub redirect: Option<SendingId>,
     pub flags: Flags,
     pub date: InternalDate,
     pub bytes: u64,
@@ -172,6 +174,7 @@ impl Reader<'_> {
                 let message = Message {
                     folder,
                     uid: found.uid,
+                    redirect: None,
                     flags: found.flags,
                     date: found.date,
                     bytes: found.bytes,
@@ -210,11 +213,14 @@ impl Reader<'_> {
 
     /// Some bytes from `offset` on, which lies within the message.
     pub async fn piece(&mut self, message: &Message, offset: u64) -> Result<Vec<u8>, ApiError> {
-        let query = Query::Content {
-            folder: message.folder,
-            uid: message.uid,
-            offset,
-            length: PIECE_BYTES as u64,
+        let query = match message.redirect {
+            Some(id) => Query::OutboxContent { id, offset },
+            None => Query::Content {
+                folder: message.folder,
+                uid: message.uid,
+                offset,
+                length: PIECE_BYTES as u64,
+            },
         };
         let Answer::Content(packed) = self.ask(query).await? else {
             return Err(unexpected());

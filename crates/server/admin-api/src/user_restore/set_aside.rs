@@ -10,13 +10,16 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Address, Answer, Offline, Operation, Query, Refusal, Request, Uid, Unanswered};
+use candor_mail::{
+    Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Uid, Unanswered,
+};
 use candor_protocol::intake::Budget;
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::fenced::Fenced;
+use super::outbox;
 use super::reader::{Inventory, Message, Reader, unexpected};
 use super::{ONE_AT_A_TIME, create_folder, find_again, find_gone, homes, is_in, put_back};
 use super::{those_with_mail_first, uses_of};
@@ -152,7 +155,7 @@ async fn put_back_account(
         other => return Err(other.err().unwrap_or_else(unexpected)),
     };
     let old = then.inventory().await?;
-    if old.messages.is_empty() {
+    if old.messages.is_empty() && outbox::list(&mut then).await?.is_empty() {
         return Ok(());
     }
     let refuse = |why: &str| {
@@ -214,6 +217,12 @@ async fn put_back_account(
             }
             (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
         }
+    }
+    for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
+        if !order.dry_run {
+            put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
+        }
+        (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
     }
     Ok(())
 }

@@ -48,7 +48,13 @@ fn a_redirect_whose_message_is_lost_can_be_given_up_and_no_other() {
     trio.run_for(10 * SECOND);
     trio.change(ANN, letter(b'd')).unwrap();
     let left = trio.ask(ANN, Query::Outbox { only: None });
-    assert_eq!(left, Ok(Answer::Redirects(vec![redirect(2)])));
+    let Ok(Answer::Redirects(left)) = left else {
+        panic!("{left:?}")
+    };
+    assert_eq!(
+        Vec::from_iter(left.into_iter().map(|it| it.redirect)),
+        [redirect(2)]
+    );
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! The messages that only an outbox had. They return to INBOX, as those of redirects that are given up do.
+
+use std::collections::BTreeSet;
+
+use candor_mail::{Answer, Flags, FolderId, Query, QueuedRedirect, Uid};
+
+use super::outline;
+use super::reader::{Inventory, Message, Reader, unexpected};
+use crate::ApiError;
+
+/// Those that are now in no folder, and wait no longer. The relay may have taken some meanwhile.
+pub(super) async fn find_gone(
+    then: &mut Reader<'_>,
+    (now, present): (&mut Reader<'_>, &Inventory),
+) -> Result<Vec<Message>, ApiError> {
+    let mut causes = BTreeSet::from_iter(list(now).await?.iter().map(|it| it.redirect.cause));
+    let mut gone = Vec::new();
+    'queued: for queued in list(then).await? {
+        if queued.is_filed || !causes.insert(queued.redirect.cause) {
+            continue;
+        }
+        let message = Message {
+            folder: FolderId(0),
+            uid: Uid(0),
+            redirect: Some(queued.redirect.id),
+            flags: Flags::default(),
+            date: queued.date,
+            bytes: queued.bytes,
+        };
+        for alike in (present.messages.values()).filter(|it| outline(it) == outline(&message)) {
+            if now.digest(alike).await? == then.digest(&message).await? {
+                continue 'queued;
+            }
+        }
+        gone.push(message);
+    }
+    Ok(gone)
+}
+
+pub(super) async fn list(reader: &mut Reader<'_>) -> Result<Vec<QueuedRedirect>, ApiError> {
+    match reader.ask(Query::Outbox { only: None }).await? {
+        Answer::Redirects(queued) => Ok(queued),
+        _ => Err(unexpected()),
+    }
+}

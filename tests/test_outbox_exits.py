@@ -1,0 +1,110 @@
+"""An outbox may have the only copy of a message, so whatever takes mail out of a cluster must take that too."""
+
+import contextlib
+from pathlib import Path
+
+from harness import mail
+from harness.archive import ArchiveCase, moment
+from harness.case import ClusterCase
+from harness.cluster import PASSWORD, address
+from harness.disk import PAGE_BYTES, Pages, holding
+from harness.lying import NO_SCRUBBING
+from harness.sieve import ManageSieve, Relay
+from harness.system import wait_until
+from test_sieve import REPEAT
+
+USER = address(0)
+SCRIPT = """require "copy";
+if header :contains "Subject" "copied" { redirect :copy "a@away.test"; }
+else { redirect "a@away.test"; redirect "b@away.test"; }"""
+COPIED, FORWARDED = mail.message("copied", 2000), mail.message("forwarded", 1_500_000)
+
+
+def give_relay(cluster, relay):
+    for node in cluster.nodes:
+        config = Path(node.entry["config"])
+        config.write_text(config.read_text().replace("[delivery]\n", f'[delivery]\nrelay = "{relay.address}"\n'))
+        node.kill()
+        node.start()
+    cluster.wait_healthy()
+
+
+def queue_both(case):
+    case.relay = Relay()
+    case.addCleanup(case.relay.shutdown)
+    case.relay.mood = "450"
+    give_relay(case.cluster, case.relay)
+    ManageSieve(case.cluster.living(), USER).install(SCRIPT)
+    with contextlib.closing(case.cluster.living().lmtp()) as session:
+        for message in (COPIED, FORWARDED):
+            session.deliver(USER, message)
+
+
+def digests(messages):
+    return sorted(mail.digest(mail.without_trace(it)) for it in messages)
+
+
+def inbox(cluster):
+    with contextlib.closing(cluster.living().imap(USER)) as session:
+        return digests(session.bodies().values())
+
+
+BOTH = sorted(map(mail.digest, (COPIED, FORWARDED)))
+
+
+class Exports(ClusterCase):
+    def test_an_export_has_the_message_that_only_the_outbox_has(self):
+        self.start(databases=1, users=1)
+        queue_both(self)
+        maildir = self.folder / "maildir"
+        exported = self.cluster.command("user export", USER, maildir)
+        files = [*maildir.glob("cur/*"), *maildir.glob("new/*")]
+        self.assertEqual(digests(it.read_bytes() for it in files), BOTH)
+        self.assertEqual((exported.returncode, exported.stdout.count("the redirect to")), (1, 3), exported)
+
+    def test_a_mailbox_that_starts_afresh_from_a_salvage_keeps_what_waited(self):
+        self.start(databases=1, users=1, faulty_disks=True)
+        queue_both(self)
+        lost = mail.message("lost", 100_000)
+        self.cluster.living().lmtp().deliver(USER, lost)
+        self.cluster.checkpoint()
+        page = sorted(holding(Pages(self.cluster.living(), 0).all(), [lost]))[2]
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+            Pages(node, 0).put({page: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
+
+        maildir = self.folder / "maildir"
+        salvaged = self.cluster.command("user salvage", USER, maildir, seconds=200)
+        self.assertEqual((salvaged.returncode, salvaged.stdout.count("LOST: the redirect")), (3, 2), salvaged)
+        self.cluster.living().admin("DELETE", f"/v1/users/{USER}")
+        self.cluster.living().admin("POST", "/v1/users", {"address": USER, "password": PASSWORD})
+        migrated = self.cluster.command("migrate", "--from", f"maildir:{maildir}", USER)
+        self.assertEqual(inbox(self.cluster), BOTH, migrated)
+
+
+class Restores(ArchiveCase):
+    def test_a_restored_cluster_marks_what_the_first_may_have_sent(self):
+        self.start(databases=1, users=1)
+        queue_both(self)
+        then = moment()
+        self.relay.mood = "250"
+        wait_until(lambda: len(self.relay.taken) == 3, "the redirects")
+        self.flush()
+        give_relay(self.restore("restored", "--at", then), self.relay)
+        wait_until(lambda: len(self.relay.taken) >= 6, "the repeats")
+        self.assertEqual({text.startswith(REPEAT) for *_, text in self.relay.taken[3:]}, {True})
+
+    def test_an_account_that_was_deleted_gets_back_what_only_its_outbox_had(self):
+        self.start(databases=1, users=1)
+        queue_both(self)
+        then = moment()
+        # While it still waits, there is nothing to put back.
+        self.assertEqual(self.cluster.command("user restore", USER, "--at", then).returncode, 0)
+        self.assertEqual(inbox(self.cluster), [mail.digest(COPIED)])
+        self.cluster.living().admin("DELETE", f"/v1/users/{USER}")
+        for _ in range(2):
+            restored = self.cluster.command("user restore", USER, "--at", then)
+            self.assertEqual((restored.returncode, inbox(self.cluster)), (0, BOTH), restored)
