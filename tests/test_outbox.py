@@ -1,7 +1,9 @@
 """Redirects that the relay does not take at once wait in the account's outbox."""
 
 import contextlib
+import re
 import time
+from pathlib import Path
 
 import test_sieve
 from harness import mail
@@ -87,6 +89,19 @@ class Outbox(test_sieve.SieveCase):
         message, notice = self.inbox()
         self.assertEqual(mail.without_trace(message), numbered(1))
         self.assertRegex(notice, rb"(?s)could not be redirected.*far@lapsed\.test.*450.*Subject: 1\r\n")
+
+    def test_so_it_does_if_the_relay_stays_down_or_is_no_longer_configured(self):
+        self.begin('redirect "far@away.test";', "down")
+        for number in (1, 2):
+            self.assertEqual(self.codes(numbered(number)), [250])
+            if number == 2:
+                for config in (Path(node.entry["config"]) for node in self.nodes):
+                    config.write_text(re.sub(r"(?m)^relay = .*$", "", config.read_text()))
+                self.restart_all()
+            self.jump(number * 5.1 * DAY)
+            wait_until(lambda count=2 * number: len(self.inbox()) == count, "the notice")
+            self.assertEqual(mail.without_trace(self.inbox()[-2]), numbered(number))
+        self.assertIn(b"no relay", self.inbox()[-1])
 
     def test_a_repeat_is_marked_though_its_note_has_expired(self):
         self.begin('redirect "far@away.test";', "mute")

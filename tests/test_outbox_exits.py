@@ -11,6 +11,7 @@ from harness.disk import PAGE_BYTES, Pages, holding
 from harness.lying import NO_SCRUBBING
 from harness.sieve import ManageSieve, Relay
 from harness.system import wait_until
+from test_put_back import SetAsideCase
 from test_sieve import REPEAT
 
 USER = address(0)
@@ -30,12 +31,20 @@ def give_relay(cluster, relay):
 
 
 def queue_both(case):
+    redirect_to_a_busy_relay(case)
+    deliver_both(case.cluster)
+
+
+def redirect_to_a_busy_relay(case):
     case.relay = Relay()
     case.addCleanup(case.relay.shutdown)
     case.relay.mood = "450"
     give_relay(case.cluster, case.relay)
     ManageSieve(case.cluster.living(), USER).install(SCRIPT)
-    with contextlib.closing(case.cluster.living().lmtp()) as session:
+
+
+def deliver_both(cluster):
+    with contextlib.closing(cluster.living().lmtp()) as session:
         for message in (COPIED, FORWARDED):
             session.deliver(USER, message)
 
@@ -108,3 +117,13 @@ class Restores(ArchiveCase):
         for _ in range(2):
             restored = self.cluster.command("user restore", USER, "--at", then)
             self.assertEqual((restored.returncode, inbox(self.cluster)), (0, BOTH), restored)
+
+
+class PuttingBack(SetAsideCase):
+    def test_a_message_that_only_a_set_aside_outbox_has_comes_back_once(self):
+        self.start(databases=1, users=2, cache_mib=4)
+        redirect_to_a_busy_relay(self)
+        self.lose_and_force(lambda: deliver_both(self.cluster))
+        for _ in range(2):
+            self.succeed("database put-back", 0)
+            self.assertEqual(inbox(self.cluster), BOTH)

@@ -6,7 +6,7 @@
 |---|---|
 | `user export` | It exited with 0, without the message |
 | `user salvage` | It named neither whole nor lost redirects. A quarantined mailbox sends none, and the advice for a lost index is to delete the account |
-| `user restore` of a deleted account | It exited with 0, without the message |
+| `user restore` of a deleted account, `database put-back` | Each exited with 0, without the message |
 | `restore` | The new cluster sent again what the old one had sent, unmarked: the note of that sending was in the history that it dropped |
 | A cluster that was off for over 7 days | It repeated a sending that was in doubt, unmarked: the note had expired |
 
@@ -15,6 +15,6 @@ A queued redirect records its timeline. From another timeline, or once it is old
 
 Queueing it again in `user restore` was the other idea. But the relay may have taken it since, and the script may have been a thief's.
 
-**Left.** Such a message may have been sent after all, and is then one copy too many in INBOX. Putting back a set-aside copy uses the same code, and has no test with an outbox.
+**Left.** Such a message may have been sent after all, and is then one copy too many in INBOX.
 
 **Tests.** `test_outbox_exits`, and `test_a_repeat_is_marked_though_its_note_has_expired`.
