@@ -98,7 +98,7 @@ class BusyBucket(ArchiveCase):
         busy_since = []
 
         def refuse(answer):
-            if b"db1" in relay.asked and not busy_since:
+            if b"/db1/" in relay.asked and not busy_since:
                 busy_since.append(time.monotonic())
             if not busy_since or time.monotonic() > busy_since[0] + 3:
                 return answer

@@ -47,9 +47,10 @@ class BelowTheRing:
         self.assert_through_the_ring(self.victim, before, "read", "write")
         self.recover()
         self.assert_copies_identical()
-        # Until it restarts, a node whose disk keeps lying takes no database back.
+        # Until its name is cleared, a node whose disk keeps lying takes no database back.
         self.load.excuse(self.victim)
         self.victim.kill()
+        (self.victim.data / "disk-lies").unlink(missing_ok=True)
         self.start_nodes(self.victim)
         self.recover()
 
