@@ -1,12 +1,25 @@
 """The files of etcd go back with nobody looking, or it merely restarts. The nodes must tell which."""
 
+import json
 import time
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
-from harness.system import wait_until
+from harness.cluster import CANDOR, Node, address
+from harness.system import claim_ports, wait_until
 from test_moves import Moves
+
+
+def remembered(node):
+    """What the node has saved, or nothing before and amid a write."""
+    try:
+        return json.loads((node.data / "memory-a").read_text().splitlines()[0])["memory"]
+    except (OSError, ValueError, IndexError):
+        return {}
+
+
+def may_vote(node):
+    return remembered(node).get("may_vote")
 
 
 class Vouching(Moves, ClusterCase):
@@ -96,6 +109,17 @@ class Vouching(Moves, ClusterCase):
             node.resume()
         self.assert_waits(passives[0], "restored from a backup")
 
+    def test_two_new_disks_do_not_vouch_for_each_other(self):
+        active, passives, spares = self.rebuild_behind_paused_passives()
+        for node in spares:
+            node.replace_disk()
+            node.start()
+        for node in passives:
+            node.resume()
+        self.assert_waits(passives[0], "most of the cluster's nodes")
+        active.start()
+        wait_until(lambda: all(map(may_vote, spares)), "the new disks' votes")
+
     def test_a_failover_goes_on_with_a_bare_majority_after_a_restart_of_etcd(self):
         active, passives, spares = self.begin_with(5)
         self.etcd.kill()
@@ -123,3 +147,59 @@ class Vouching(Moves, ClusterCase):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_online(active)
         self.assertEqual(self.inbox(active)["MESSAGES"], 2)
+
+
+class Renewed(ClusterCase):
+    """The servers that the cluster began with have been replaced."""
+
+    uses_etcd = True
+
+    def add(self, number):
+        port, folder = claim_ports(), self.cluster.dir / f"node{number}"
+        self.cluster.command("node add", f"127.0.0.1:{port}").check_returncode()
+        entry = {"id": number, "pid": 0, "data_dir": folder / "data"}
+        entry["command"] = [CANDOR, "node", "--config", folder / "config.toml"]
+        for offset, name in enumerate(("imap", "lmtp", "admin", "peer")):
+            entry[name] = f"127.0.0.1:{port + offset}"
+        node = Node(entry, self.folder, self.cluster.living().token)
+        node.start()
+        self.addCleanup(lambda: (node.process.kill(), node.process.wait()))
+        return node
+
+    def renew(self, leaving):
+        self.start(databases=1, users=1).wait_healthy()
+        added = [self.add(number) for number in range(4, 8)]
+
+        def obeys(method, path):
+            return added[0].http(method, path, f"Bearer {added[0].token}", {})[0] == 200
+
+        for number in leaving:
+            wait_until(lambda it=number: obeys("POST", f"/v1/nodes/{it}/drain"), "the drain", pause=0.5)
+        for number in leaving:
+            wait_until(lambda it=number: obeys("DELETE", f"/v1/nodes/{it}"), "the removal", 120, pause=0.5)
+        wait_until(lambda: all(map(may_vote, added)), "the added nodes' votes")
+        return added
+
+    def test_its_nodes_come_to_vote_after_an_upgrade(self):
+        added = self.renew([1, 2, 3])
+        for node in added:
+            node.kill()
+            for file in node.files("memory-").values():
+                file.unlink()
+        for node in added:
+            node.start()
+        wait_until(lambda: all(map(may_vote, added)), "votes")
+
+    def test_the_last_of_them_does_not_vouch_for_its_own_new_disk(self):
+        added, last = self.renew([2, 3]), self.cluster.node(1)
+        for node in (last, *added):
+            node.kill()
+        for file in last.files("memory-").values():
+            file.unlink()
+        last.start()
+        time.sleep(5)
+        self.assertFalse(may_vote(last))
+        for node in added:
+            node.start()
+        wait_until(lambda: may_vote(last), "its vote")
+        self.assertEqual(remembered(last)["enrolled"], remembered(added[0])["enrolled"])

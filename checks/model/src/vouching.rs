@@ -216,7 +216,7 @@ impl Vouching {
             enrolled: theirs.enrolled.clone(),
             ..Voters::default()
         };
-        enrolment.take_answer(node(SPARE), own, node(peer), &theirs);
+        enrolment.take_answer(own, node(peer), &theirs);
         enrolment.advance(node(SPARE), own, &voters);
         Some(())
     }

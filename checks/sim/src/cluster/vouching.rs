@@ -14,7 +14,7 @@ const SAVE_TIME: Duration = Duration::from_millis(2);
 
 impl Cluster {
     pub(super) fn voters(&self, node: NodeId) -> Voters {
-        (self.nodes[node].device.memory).voters(self.machines(), BTreeSet::new())
+        (self.nodes[node].device.memory).voters(self.machines(), self.machines(), BTreeSet::new())
     }
 
     /// As the new disks of a new cluster are, once they have met.
@@ -95,7 +95,7 @@ impl Cluster {
                 theirs
                     .enrolled
                     .extend(enrolment.asks_to_enrol().then_some(node));
-                enrolment.take_answer(node, &mut memory, peer, theirs);
+                enrolment.take_answer(&mut memory, peer, theirs);
             }
         }
         enrolment.advance(node, &mut memory, &self.voters(node));

@@ -15,7 +15,7 @@ use crate::copy::{HostedCopy, Work};
 use crate::wire::{Question, Response};
 
 /// A node that has just started cannot yet tell a dead peer from one whose link is coming up.
-const LINKS_UP_AFTER_START: Duration = Duration::from_secs(2);
+pub(crate) const LINKS_UP_AFTER_START: Duration = Duration::from_secs(2);
 /// Longer than a silent link stays up.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);

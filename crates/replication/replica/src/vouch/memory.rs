@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_disk::DatabaseId;
 use serde::{Deserialize, Serialize};
 
+use super::rule::COPIES;
 use super::{Poll, Seen, Vote, Voters};
 use crate::NodeId;
 
@@ -33,8 +34,18 @@ impl NodeMemory {
     }
 
     /// The cluster's `first` nodes count from the start, and one that was added once it has enrolled.
-    pub fn voters(&self, first: &[NodeId], removed: BTreeSet<NodeId>) -> Voters {
-        let all = self.enrolled.iter().chain(first).copied();
+    /// The oldest of the `present` ones count too, so that there are voters when the first have gone.
+    pub fn voters(
+        &self,
+        first: &[NodeId],
+        present: &[NodeId],
+        removed: BTreeSet<NodeId>,
+    ) -> Voters {
+        let oldest = present
+            .iter()
+            .filter(|it| !removed.contains(it))
+            .take(COPIES);
+        let all = self.enrolled.iter().chain(first).chain(oldest).copied();
         let enrolled = all.filter(|node| !removed.contains(node)).collect();
         Voters { enrolled, removed }
     }
@@ -53,12 +64,14 @@ impl NodeMemory {
 
 /// A node's way to its vote, in two rounds. In the first it merges the memories of a majority of the
 /// voters. In the second, a majority saves that it votes, so that any quorum counts it from then on.
+///
+/// A node that has lost its own memory is no part of the first majority. If too many have, all must answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Enrolment {
-    /// The node is known to have had a disk before, so it cannot answer for itself.
-    has_forgotten: bool,
     is_second_round: bool,
     answered: BTreeSet<NodeId>,
+    /// Those of them that had no vote in the first round.
+    voteless: BTreeSet<NodeId>,
 }
 
 impl Enrolment {
@@ -67,19 +80,17 @@ impl Enrolment {
         self.is_second_round
     }
 
-    pub fn has_answer_of(&self, node: NodeId) -> bool {
-        self.answered.contains(&node)
+    /// One without a vote may have got it since.
+    pub fn wants_answer_of(&self, node: NodeId) -> bool {
+        !self.answered.contains(&node) || self.voteless.contains(&node)
     }
 
     /// `memory` is this node's, and `theirs` what `node` has answered in this round.
-    pub fn take_answer(
-        &mut self,
-        me: NodeId,
-        memory: &mut NodeMemory,
-        node: NodeId,
-        theirs: &NodeMemory,
-    ) {
-        self.has_forgotten |= !self.is_second_round && theirs.enrolled.contains(&me);
+    pub fn take_answer(&mut self, memory: &mut NodeMemory, node: NodeId, theirs: &NodeMemory) {
+        match theirs.may_vote || self.is_second_round {
+            true => self.voteless.remove(&node),
+            false => self.voteless.insert(node),
+        };
         memory.merge(theirs);
         self.answered.insert(node);
     }
@@ -87,19 +98,73 @@ impl Enrolment {
     /// Ends the round, if enough of the `voters` have answered. Returns whether it has.
     pub fn advance(&mut self, me: NodeId, memory: &mut NodeMemory, voters: &Voters) -> bool {
         let voters = &voters.enrolled;
-        let counts = |node: &&NodeId| match **node == me {
-            true => !self.has_forgotten || self.is_second_round,
-            false => self.answered.contains(node),
+        let has_answered = |node: &NodeId| *node == me || self.answered.contains(node);
+        let has_forgotten = |node: &NodeId| {
+            let is_voteless = *node == me || self.voteless.contains(node);
+            is_voteless && !self.is_second_round && memory.enrolled.contains(node)
         };
-        let has_majority = 2 * voters.iter().filter(counts).count() > voters.len();
-        if has_majority {
+        let counts = |node: &&NodeId| has_answered(node) && !has_forgotten(node);
+        let has_ended = 2 * voters.iter().filter(counts).count() > voters.len()
+            || voters.iter().all(has_answered);
+        if has_ended {
             if self.is_second_round {
                 memory.enrolled.insert(me);
                 memory.may_vote = true;
             }
             self.is_second_round = true;
-            self.answered.clear();
+            (self.answered, self.voteless) = Default::default();
         }
-        has_majority
+        has_ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ME: NodeId = NodeId(0);
+
+    fn five() -> Vec<NodeId> {
+        (0..5).map(NodeId).collect()
+    }
+
+    /// Each node is given with whether it has kept its disk.
+    fn ends_first_round(answers: &[(u32, bool)]) -> bool {
+        let (mut enrolment, mut memory) = (Enrolment::default(), NodeMemory::default());
+        for &(node, may_vote) in answers {
+            let theirs = NodeMemory {
+                enrolled: five().into_iter().filter(|_| may_vote).collect(),
+                may_vote,
+                ..NodeMemory::default()
+            };
+            enrolment.take_answer(&mut memory, NodeId(node), &theirs);
+        }
+        let voters = memory.voters(&five(), &five(), BTreeSet::new());
+        enrolment.advance(ME, &mut memory, &voters)
+    }
+
+    #[test]
+    fn a_new_disk_learns_from_a_majority_that_has_kept_its_disks_or_from_all() {
+        assert!(!ends_first_round(&[(1, true), (2, true)]));
+        assert!(ends_first_round(&[(1, true), (2, true), (3, true)]));
+        assert!(!ends_first_round(&[(3, false), (1, true), (2, true)]));
+        assert!(ends_first_round(&[
+            (3, false),
+            (1, true),
+            (2, true),
+            (3, true)
+        ]));
+        assert!(ends_first_round(&[
+            (1, true),
+            (2, true),
+            (3, false),
+            (4, false)
+        ]));
+    }
+
+    #[test]
+    fn a_new_cluster_needs_only_a_majority() {
+        assert!(!ends_first_round(&[(1, false)]));
+        assert!(ends_first_round(&[(1, false), (2, false)]));
     }
 }

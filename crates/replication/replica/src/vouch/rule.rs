@@ -9,7 +9,7 @@ use crate::standing::end_of;
 use crate::{Assignment, NodeId, NotedCommit, WaitReason, Waiting};
 
 /// With no more nodes than copies, nothing moves, and the copies' own rule needs a majority.
-const COPIES: usize = 3;
+pub(super) const COPIES: usize = 3;
 
 /// How the nodes have answered one record.
 #[derive(Clone, Debug, Default)]

@@ -7,6 +7,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Host;
+use crate::confirmed::LINKS_UP_AFTER_START;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
@@ -28,8 +29,13 @@ pub(crate) async fn enrol(host: Host) {
 /// Returns whether the round has ended.
 async fn try_round(host: &Host, enrolment: &mut Enrolment) -> bool {
     let (memory, me, mut asking) = (&host.0.memory, host.me(), JoinSet::new());
+    let are_links_up = host.now().monotonic >= LINKS_UP_AFTER_START
+        || (host.nodes().iter()).all(|&node| node == me || host.is_up(node));
+    if !are_links_up {
+        return false;
+    }
     let is_due =
-        |node: &NodeId| *node != me && host.is_up(*node) && !enrolment.has_answer_of(*node);
+        |node: &NodeId| *node != me && host.is_up(*node) && enrolment.wants_answer_of(*node);
     for node in host.nodes().iter().copied().filter(is_due) {
         let enrol = enrolment.asks_to_enrol().then_some(me);
         let (host, question) = (host.clone(), Question::Memory { enrol });
@@ -41,15 +47,16 @@ async fn try_round(host: &Host, enrolment: &mut Enrolment) -> bool {
         });
     }
     loop {
+        // It learns who votes only from the answers, and the quickest may be other new disks'.
+        let may_end = enrolment.asks_to_enrol() || asking.is_empty();
         let voters = host.voters();
-        let has_ended = enrolment.advance(me, &mut memory.live.lock(), &voters);
-        if has_ended {
+        if may_end && enrolment.advance(me, &mut memory.live.lock(), &voters) {
             memory.changed.notify_one();
             return true;
         }
         match asking.join_next().await {
             Some(Ok((node, Ok(Response::Memory(theirs))))) => {
-                enrolment.take_answer(me, &mut memory.live.lock(), node, &theirs);
+                enrolment.take_answer(&mut memory.live.lock(), node, &theirs);
                 memory.changed.notify_one();
             }
             Some(_) => {}

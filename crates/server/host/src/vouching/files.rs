@@ -1,7 +1,7 @@
 //! A node's [`NodeMemory`] on its disk, as `memory-a` and `memory-b`. Every call here blocks.
 //!
-//! They are overwritten in turn and in place, so a crash spares one, and a full disk takes the write.
-//! The memory only grows, so a start merges the two.
+//! Each save overwrites one and then the other, in place. So a crash spares one, a lost or garbled
+//! write takes back no vote, and a full disk takes the write. The memory only grows, so a start merges the two.
 
 use std::fs::{self, File};
 use std::io;
@@ -48,15 +48,18 @@ impl MemoryFiles {
     }
 
     pub fn save(&mut self, memory: &NodeMemory) -> io::Result<()> {
+        let mut bytes = encode(memory).into_bytes();
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b'\n');
+        NAMES.iter().try_for_each(|_| self.write_next(&bytes))
+    }
+
+    fn write_next(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
         let file = options.open(self.folder.join(NAMES[self.next]))?;
-        let mut bytes = encode(memory).into_bytes();
-        let length = bytes.len().next_multiple_of(BLOCK_BYTES);
-        bytes.resize(length, b'\n');
-        file.write_all_at(&bytes, 0)?;
-        if file.metadata()?.len() > length as u64 {
-            file.set_len(length as u64)?;
+        file.write_all_at(bytes, 0)?;
+        if file.metadata()?.len() > bytes.len() as u64 {
+            file.set_len(bytes.len() as u64)?;
         }
         file.sync_data()?;
         if !self.has_synced_name[self.next] {
@@ -92,7 +95,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_torn_write_loses_only_itself_and_the_next_spares_the_whole_file() {
+    fn one_damaged_file_loses_nothing_and_is_the_first_to_be_overwritten() {
         let folder = tempfile::tempdir().unwrap();
         let with = |nodes: u32| NodeMemory {
             enrolled: (0..nodes).map(NodeId).collect(),
@@ -112,13 +115,13 @@ mod tests {
         assert_eq!(empty, NodeMemory::default());
         (1..=3).for_each(|nodes| files.save(&with(nodes)).unwrap());
         assert_eq!(load().1, with(3));
-        tear(NAMES[0]);
-        let (mut files, found) = load();
-        assert_eq!(found, with(2));
-        files.save(&with(4)).unwrap();
-        tear(NAMES[0]);
-        assert_eq!(load().1, with(2));
-        tear(NAMES[1]);
+        for (index, nodes) in [(0, 3), (1, 4)] {
+            tear(NAMES[index]);
+            let (mut files, found) = load();
+            assert_eq!((found, files.next), (with(nodes), index));
+            files.save(&with(nodes + 1)).unwrap();
+        }
+        NAMES.into_iter().for_each(tear);
         assert!(!load().1.may_vote);
     }
 }

@@ -56,8 +56,8 @@ impl Memory {
 
 impl Host {
     pub(crate) fn voters(&self) -> Voters {
-        let removed = self.0.roster.removed();
-        (self.0.memory.live.lock()).voters(&self.layout().nodes, removed)
+        let (present, removed) = (self.nodes(), self.0.roster.removed());
+        (self.0.memory.live.lock()).voters(&self.layout().nodes, &present, removed)
     }
 
     fn uses_memory(&self) -> bool {
