@@ -2,6 +2,7 @@
 
 import json
 import time
+import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -147,6 +148,43 @@ class Vouching(Moves, ClusterCase):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_online(active)
         self.assertEqual(self.inbox(active)["MESSAGES"], 2)
+
+
+class HalfInOneRack(ClusterCase):
+    """A rack is lost with half of the nodes, and with the connections to etcd."""
+
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=4, racks=3, databases=1, users=1).wait_healthy()
+        self.lost, self.survivor = self.cluster.nodes[:2], self.cluster.nodes[2]
+        [copy] = {it["node"] for it in self.cluster.databases()[0]["copies"]} & {it.id for it in self.lost}
+        self.cluster.switch_over(0, self.cluster.node(copy))
+        self.survivor.lmtp().deliver(address(0), mail.message("first"))
+        self.cluster.wait_healthy()
+        self.before = self.survivor.imap(address(0)).status("INBOX")
+        for process in (self.etcd, *self.lost):
+            process.kill()
+        self.etcd.start()
+
+    def has_failed_over(self):
+        database = self.cluster.databases()[0]
+        return database["state"] == "online" and database["active"] not in [it.id for it in self.lost]
+
+    # Known issue: the other half sees what it would see if etcd had gone back and forgotten a rebuild.
+    @unittest.expectedFailure
+    def test_the_other_half_fails_over(self):
+        wait_until(self.has_failed_over, "a failover", 10)
+
+    def test_it_fails_over_on_an_operators_word_and_gives_nothing_up(self):
+        def obeys():
+            self.cluster.command("coordinator vouch", "--accept-data-loss")
+            return self.has_failed_over()
+
+        wait_until(obeys, self.cluster.summary, pause=0.5)
+        after = self.survivor.imap(address(0)).status("INBOX")
+        self.assertEqual((after["UIDVALIDITY"], after["MESSAGES"]), (self.before["UIDVALIDITY"], 1))
 
 
 class Renewed(ClusterCase):
