@@ -1,11 +1,12 @@
-"""What must not stop archiving, or need an operator's word."""
+"""Faults that must neither stop archiving nor make the archive pass for complete."""
 
 import re
 import time
 
-from harness.archive import S3
+from harness.archive import S3, moment
+from harness.system import wait_until
 from test_archive_owner import USER, OwnerCase
-from test_link_keys import restart_with, settings_of
+from test_link_keys import linked_to, restart_with, settings_of
 
 
 class NewSecret(OwnerCase):
@@ -49,3 +50,32 @@ class LateRequest(OwnerCase):
             path.write_bytes(content)
         self.deliver([USER])
         self.assert_all_is_restored()
+
+
+class EmptyCopy(OwnerCase):
+    uses_etcd = True
+
+    def test_an_empty_copy_does_not_vouch_that_nothing_more_was_saved(self):
+        self.begin()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        behind = self.cluster.node(active.status()["archive"]["databases"][0]["uploader"])
+        (emptied,) = set(self.cluster.others(active)) - {behind}
+        # Without etcd, the copy that falls behind stays the uploader.
+        self.etcd.kill()
+        behind.pause()
+        wait_until(lambda: behind.id not in linked_to(active), "the link to end")
+        self.archive.cut_off()
+        self.deliver([USER])
+        active.kill()
+        emptied.kill()
+        emptied.replace_disk()
+        self.archive.reconnect()
+        self.etcd.start()
+        behind.resume()
+        emptied.start()
+        time.sleep(12)
+        later = moment()
+        time.sleep(6)
+        self.cluster.destroy()
+        result = self.try_restore("refused", "--archive-key", self.key, "--at", later)
+        self.assertIn("complete only up to", result.stderr, result.stdout)

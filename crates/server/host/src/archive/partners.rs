@@ -32,6 +32,7 @@ struct View {
     applied: (Epoch, Position),
     /// The same for all its log, committed or not.
     end: (Epoch, Position),
+    is_serving: bool,
     /// The active and the ackers, by the last record that the node has.
     roles: Option<(NodeId, Vec<NodeId>)>,
 }
@@ -129,8 +130,8 @@ impl Host {
             (applied, (it.timeline(), it.end().position))
         };
         let look = |id| {
-            let (applied, end) = (self.0.copies.get(&id)?)
-                .inspect(|it| ends(it.replica().store()))
+            let ((applied, end), serving) = (self.0.copies.get(&id)?)
+                .inspect(|it| (ends(it.replica().store()), it.replica().serving()))
                 .ok()?;
             let roles = self.assignment(id).map(|it| (it.active, it.ackers.clone()));
             Some((
@@ -138,6 +139,7 @@ impl Host {
                 View {
                     applied,
                     end,
+                    is_serving: serving.is_some(),
                     roles,
                 },
             ))
@@ -182,13 +184,15 @@ impl Host {
     }
 }
 
-/// Each saved change is on two copies. So the `ends` of all logs but one reach beyond it.
-fn end_of_all_saved<E: Ord>(
+/// Each saved change was on two copies, so all logs but one reach beyond it, unless a disk has been
+/// emptied or has gone back. So while a copy is silent, one of the others must be serving.
+fn end_of_all_saved<'a>(
     copies: &[NodeId],
-    ends: impl Iterator<Item = (NodeId, E)>,
-) -> Option<E> {
-    let ends = Vec::from_iter(ends.filter(|it| copies.contains(&it.0)).map(|it| it.1));
-    (ends.len() + 1 >= copies.len()).then(|| ends.into_iter().max())?
+    views: impl Iterator<Item = (NodeId, &'a View)>,
+) -> Option<(Epoch, Position)> {
+    let views = Vec::from_iter(views.filter(|it| copies.contains(&it.0)).map(|it| it.1));
+    let may_be_silent = usize::from(views.iter().any(|it| it.is_serving));
+    (views.len() + may_be_silent >= copies.len()).then(|| views.iter().map(|it| it.end).max())?
 }
 
 pub(super) async fn follow_partners(host: Host) {
@@ -216,11 +220,11 @@ pub(super) async fn follow_partners(host: Host) {
         }
         for (&id, archiver) in &archivers {
             let theirs = answers.iter().filter_map(|(node, told)| match told {
-                Some(Told::Standing(it)) => Some((*node, it.views.get(&id)?.end)),
+                Some(Told::Standing(it)) => Some((*node, it.views.get(&id)?)),
                 _ => None,
             });
-            let ends = theirs.chain(views.get(&id).map(|it| (host.me(), it.end)));
-            if let Some((time, end)) = time.zip(end_of_all_saved(&host.copies(id), ends)) {
+            let all = theirs.chain(views.get(&id).map(|it| (host.me(), it)));
+            if let Some((time, end)) = time.zip(end_of_all_saved(&host.copies(id), all)) {
                 archiver.note_saved(time, end);
             }
         }
@@ -260,15 +264,30 @@ pub(super) async fn follow_partners(host: Host) {
 mod tests {
     use super::*;
 
+    /// Of three copies, by the nodes that answer and the ends of their logs. Node 1 is the active.
+    fn end(ends: &[(u32, u64)], is_active_serving: bool) -> Option<u64> {
+        let view = |&(node, end): &(u32, u64)| View {
+            applied: (Epoch(0), Position(0)),
+            end: (Epoch(0), Position(end)),
+            is_serving: is_active_serving && node == 1,
+            roles: None,
+        };
+        let views = Vec::from_iter(ends.iter().map(view));
+        let answers = ends.iter().map(|it| NodeId(it.0)).zip(&views);
+        end_of_all_saved(&[1, 2, 3].map(NodeId), answers).map(|it| it.1.0)
+    }
+
     #[test]
     fn a_copy_that_is_cut_off_cannot_tell_that_nothing_was_saved() {
-        let copies = [1, 2, 3].map(NodeId);
-        let end = |ends: &[(u32, u64)]| {
-            end_of_all_saved(&copies, ends.iter().map(|&(node, end)| (NodeId(node), end)))
-        };
-        assert_eq!(end(&[(1, 10)]), None);
-        assert_eq!(end(&[(1, 10), (4, 10)]), None);
-        assert_eq!(end(&[(1, 10), (3, 20)]), Some(20));
+        assert_eq!(end(&[(1, 10)], true), None);
+        assert_eq!(end(&[(1, 10), (4, 10)], true), None);
+        assert_eq!(end(&[(1, 10), (3, 20)], true), Some(20));
+    }
+
+    #[test]
+    fn without_an_active_it_takes_every_copy() {
+        assert_eq!(end(&[(1, 10), (3, 20)], false), None);
+        assert_eq!(end(&[(1, 10), (2, 30), (3, 20)], false), Some(30));
     }
 
     #[test]
@@ -282,6 +301,7 @@ mod tests {
                 View {
                     applied,
                     end: applied,
+                    is_serving: false,
                     roles,
                 },
             )])
