@@ -58,10 +58,14 @@ class Outages(ArchiveCase):
             pool.submit(session.finish, mail.message("the-last"))
             wait_until(lambda: b"the-last" in (active.data / "db0/log").read_bytes(), "the record")
             time.sleep(0.2)
-            active.kill()
-        for node in passives:
-            node.resume()
-        wait_until(lambda: any(b"the-last" in (it.data / "db0/log").read_bytes() for it in passives), "its copy")
+            # Its death would reset the links, and with them what the passives have yet to read.
+            active.pause()
+            for node in passives:
+                node.resume()
+            try:
+                wait_until(lambda: any(b"the-last" in (it.data / "db0/log").read_bytes() for it in passives), "a copy")
+            finally:
+                active.kill()
         time.sleep(RESTORE_POINT_SECONDS)
         self.cluster.destroy()
         self.assertEqual(len(self.mailbox(USER, self.restore("restored"))["INBOX"]), 2)
