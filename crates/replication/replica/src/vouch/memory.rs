@@ -80,9 +80,10 @@ impl Enrolment {
         self.is_second_round
     }
 
-    /// One without a vote may have got it since.
-    pub fn wants_answer_of(&self, node: NodeId) -> bool {
-        !self.answered.contains(&node) || self.voteless.contains(&node)
+    /// One that has forgotten may have caught up since. The others answer once.
+    pub fn wants_answer_of(&self, node: NodeId, memory: &NodeMemory) -> bool {
+        !self.answered.contains(&node)
+            || (self.voteless.contains(&node) && memory.enrolled.contains(&node))
     }
 
     /// `memory` is this node's, and `theirs` what `node` has answered in this round.
@@ -160,6 +161,16 @@ mod tests {
             (3, false),
             (4, false)
         ]));
+    }
+
+    /// Or a fleet that starts slowly would send all memories to all nodes, again and again.
+    #[test]
+    fn only_a_node_that_has_forgotten_is_asked_again() {
+        let (mut enrolment, mut memory) = (Enrolment::default(), NodeMemory::default());
+        enrolment.take_answer(&mut memory, NodeId(1), &NodeMemory::default());
+        assert!(!enrolment.wants_answer_of(NodeId(1), &memory));
+        memory.enrolled.insert(NodeId(1));
+        assert!(enrolment.wants_answer_of(NodeId(1), &memory));
     }
 
     #[test]

@@ -34,8 +34,9 @@ async fn try_round(host: &Host, enrolment: &mut Enrolment) -> bool {
     if !are_links_up {
         return false;
     }
-    let is_due =
-        |node: &NodeId| *node != me && host.is_up(*node) && enrolment.wants_answer_of(*node);
+    let is_due = |node: &NodeId| {
+        *node != me && host.is_up(*node) && enrolment.wants_answer_of(*node, &memory.live.lock())
+    };
     for node in host.nodes().iter().copied().filter(is_due) {
         let enrol = enrolment.asks_to_enrol().then_some(me);
         let (host, question) = (host.clone(), Question::Memory { enrol });
