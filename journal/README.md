@@ -25,6 +25,10 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Full disks](full-disks.md) | A gauge, and a reserve beyond each file's end |
 | [Erasing](erasing.md) | Free pages are blanked through the log, in rounds |
 | [Threads or io_uring](threads-or-io-uring.md) | A ring for plain requests, threads for the rest |
+| [Fingerprints](page-fingerprints.md) | Four bytes of checksum beside each version |
+| [Unconfirmed reads](unconfirmed-reads.md) | No node runs there unless told |
+| [A lying disk's name](a-lying-disks-name.md) | Held for as long as it has lied |
+| [The archive's identity](archive-identity.md) | An id, an owner and a recorded end |
 | [Storms](storms.md) | Readers first, and the rest paced |
 | [Late reads](hedged-reads.md) | A peer is asked too |
 | [The archive's layout](archive.md) | An index for each range of pages, shared between sets |
@@ -37,6 +41,11 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The coordinator](coordinator.md) | etcd, and a built-in stand-in |
 | [A full coordinator](a-full-coordinator.md) | No worse than a dead one |
 | [A restored coordinator](a-restored-coordinator.md) | How a restore is noticed |
+| [Vouching for etcd](the-nodes-vouch-for-etcd.md) | A quorum of the nodes remembers each claim |
+| [What the nodes confirmed](what-the-nodes-confirmed.md) | An activation that no running copy vouches for asks them |
+| [Which etcd](which-etcd.md) | The cluster that most servers are in |
+| [A node's key](who-may-speak-for-a-node.md) | Links are proven by it |
+| [The time](agreed-time.md) | Two clocks must agree |
 | [Who is speaking](who-is-speaking.md) | Promises belong to a process, not to a node's id |
 | [Forced activation](forced-activation.md) | A jump in the epoch begins a timeline |
 | [Commits](commits.md) | Groups, and larger batches for the standby |
@@ -55,6 +64,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [Mail on pages](mail-on-pages.md) | A tree for each account |
+| [Stored records](tagged-records.md) | Tagged fields, and a level |
+| [UIDVALIDITY](stamped-uid-validity.md) | A counter that is stamped with its timeline |
 | [Packing bodies](packing-bodies.md) | Base64 is undone, then zstd at level 1 |
 | [Several recipients](one-body-for-several.md) | A body for each |
 | [Quarantine](quarantine.md) | The trees are walked when a page is lost |
@@ -67,6 +78,13 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Searches](pacing-searches.md) | Long ones take turns |
 | [Sieve](where-sieve-runs.md) | Runs on the LMTP node |
 | [Transfers](mailbox-transfer.md) | A folder is closed while it is filled |
+| [A source that lacks mail](hidden-mail.md) | It is hidden, not destroyed |
+| [Prefixes](namespaces.md) | Stored with the account |
+| [Migration reports](migration-reports.md) | `identical` only with nothing left out |
+| [Set-aside mail](putting-mail-back.md) | Put back by a command |
+| [Redirects](redirect-outbox.md) | They wait in an outbox |
+| [Operators' files](text-files.md) | One reader |
+| [Guesses](guesses-for-the-cluster.md) | Counted for the cluster |
 | [Logins](logins.md) | A pool, a cache and a throttle |
 | [One hash for the cluster](one-hash-for-the-cluster.md) | Two keepers for each |
 | [LDAP, tokens and Postfix](other-ways-to-log-in.md) | An outage is "try again" |
@@ -89,6 +107,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [The fault suite](fault-suite.md) | Searches that fail in different ways |
+| [The test schedule](test-schedule.md) | Classes, in three stages |
 | [The model](model.md) | It runs the product's own rules |
 | [Mail's pages in the simulator](checking-mail-pages.md) | Checked after every 16th record |
 | [Below io_uring](below-io-uring.md) | Loop devices on a disk that lies |
