@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 /// Verifying a large database is the slowest request.
-const PATIENCE: Duration = Duration::from_secs(600);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct Admin {
@@ -76,7 +76,9 @@ impl Status {
 impl Admin {
     /// With a CA, it uses TLS.
     pub fn new(address: SocketAddr, token: &str, ca: Option<&Path>) -> anyhow::Result<Self> {
-        let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE);
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(REQUEST_TIMEOUT);
         // reqwest has no cryptography of its own here, and wants some even for plain HTTP.
         let client = client.tls_backend_preconfigured(candor_tls::verifying_client(ca)?);
         Ok(Self {

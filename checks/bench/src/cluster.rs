@@ -21,7 +21,7 @@ use crate::admin::Admin;
 use crate::bottleneck::{Bottleneck, Sender};
 
 pub const PASSWORD: &str = "bench";
-const PATIENCE: Duration = Duration::from_secs(60);
+const CLUSTER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Of an account that `candor dev --users` makes.
@@ -160,7 +160,7 @@ impl Cluster {
             members: vec![dev],
         };
         let mut line = String::new();
-        timeout(PATIENCE, output.read_line(&mut line)).await??;
+        timeout(CLUSTER_TIMEOUT, output.read_line(&mut line)).await??;
         ensure!(line.starts_with("ready"), "`candor dev` did not start");
         tokio::spawn(async move { tokio::io::copy(&mut output, &mut tokio::io::sink()).await });
 
@@ -206,7 +206,7 @@ impl Cluster {
                 }
             }
         };
-        (timeout(PATIENCE, healthy).await).context("the cluster did not become healthy")
+        (timeout(CLUSTER_TIMEOUT, healthy).await).context("the cluster did not become healthy")
     }
 
     /// Makes each database active on the node that `place` names for it.
@@ -266,7 +266,7 @@ impl Cluster {
                     sleep(POLL).await;
                 }
             };
-            timeout(PATIENCE, ended).await?;
+            timeout(CLUSTER_TIMEOUT, ended).await?;
             let child = Command::new(&node.command[0])
                 .args(&node.command[1..])
                 .stdout(Stdio::null())

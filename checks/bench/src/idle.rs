@@ -24,7 +24,7 @@ const DELIVERIES: usize = 1000;
 /// It has no factor in common with a round number of sessions, so deliveries go all over them.
 const STRIDE: usize = 7919;
 const QUIET: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(60);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(60);
 const MESSAGE: &[u8] = b"Subject: Are you there?\r\n\r\nHello\r\n";
 
 #[derive(clap::Args)]
@@ -69,7 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     let bytes_before = holder.resident_bytes()?;
 
     let mut crowd = Crowd::gather(&cluster, count).await?;
-    timeout(PATIENCE, await_interests(&cluster, count)).await??;
+    timeout(NEWS_TIMEOUT, await_interests(&cluster, count)).await??;
     let (calls, cpu) = (
         admin.metric("candor_calls_total").await?,
         holder.cpu_time()?,
@@ -152,7 +152,7 @@ async fn fail_over(cluster: &Cluster, crowd: &mut Crowd) -> anyhow::Result<()> {
     let mut deliveries = vec![crowd.deliver().await?];
     while interests(cluster, &survivors).await? < count {
         ensure!(
-            killed.elapsed() < PATIENCE,
+            killed.elapsed() < NEWS_TIMEOUT,
             "some sessions are not known to any active"
         );
         deliveries.push(crowd.deliver().await?);
@@ -197,7 +197,7 @@ impl Crowd {
         let logins = (0..count).map(|number| start_idling(holder, &tls, user_address(number)));
         let logins = stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect();
         Ok(Self {
-            idlers: timeout(10 * PATIENCE, logins).await??,
+            idlers: timeout(10 * NEWS_TIMEOUT, logins).await??,
             lmtp: Lmtp::connect(cluster.node(THIRD).lmtp).await?,
             deliveries: 0,
         })
@@ -217,7 +217,7 @@ impl Crowd {
             anyhow::Ok(began.elapsed())
         };
         let pushing = async { Ok((idler.imap.pushed().await?, began.elapsed())) };
-        let both = timeout(PATIENCE, async { tokio::try_join!(saving, pushing) }).await;
+        let both = timeout(NEWS_TIMEOUT, async { tokio::try_join!(saving, pushing) }).await;
         let (saved, (messages, pushed)) =
             both.with_context(|| format!("{user} heard nothing"))??;
         idler.messages += 1;

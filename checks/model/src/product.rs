@@ -2,7 +2,7 @@
 
 use candor_replica::decisions::{self, Heard};
 use candor_replica::{
-    Assignment, FolderId, InstanceId, Member, Move, NodeId, NotedCommit, Placement,
+    Assignment, DataFolderId, InstanceId, Member, Move, NodeId, NotedCommit, Placement,
 };
 use candor_store::{Epoch, Position, Run};
 
@@ -146,7 +146,7 @@ impl Scenario {
     fn standing(&self, standing: &Standing) -> decisions::Standing {
         decisions::Standing {
             instance: InstanceId(standing.identity.instance.into()),
-            folder: FolderId(standing.identity.folder.into()),
+            folder: DataFolderId(standing.identity.folder.into()),
             promised: Epoch(standing.promised.into()),
             version: standing.version.into(),
             trusted: standing.trusted,
@@ -218,8 +218,10 @@ fn assignment(record: Record) -> Assignment {
         let member = record.members[node.index()];
         let member = Member {
             instance: InstanceId(member.identity.instance.into()),
-            folder: FolderId(member.identity.folder.into()),
-            former_folder: member.former_folder.map(|folder| FolderId(folder.into())),
+            folder: DataFolderId(member.identity.folder.into()),
+            former_folder: member
+                .former_folder
+                .map(|folder| DataFolderId(folder.into())),
         };
         (id(node), member)
     };

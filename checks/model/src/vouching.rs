@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use candor_replica::decisions::{Heard, Standing, Tally, claim, judge_with_votes};
 use candor_replica::{
-    Assignment, Enrolment, FolderId, InstanceId, Member, Move, NodeId, NodeMemory, NotedCommit,
+    Assignment, DataFolderId, Enrolment, InstanceId, Member, Move, NodeId, NodeMemory, NotedCommit,
     Seen, Voters,
 };
 use candor_store::{Epoch, Position, Run};
@@ -138,7 +138,7 @@ impl Record {
     }
 
     fn build(self) -> Assignment {
-        let member = Member::succeeding(None, InstanceId::default(), FolderId::default());
+        let member = Member::succeeding(None, InstanceId::default(), DataFolderId::default());
         let mut record = Assignment {
             epoch: Epoch(1),
             published_epoch: Epoch(1),

@@ -9,7 +9,7 @@ use std::{panic, thread};
 use parking_lot::Mutex;
 
 /// A run takes seconds, and counts its own steps. This catches only a call that never returns.
-const PATIENCE: Duration = Duration::from_secs(600);
+const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -60,7 +60,7 @@ impl<T: Send + 'static> Simulation<T> {
             });
         }
         drop(sender);
-        while let Ok((seed, result)) = results.recv_timeout(PATIENCE) {
+        while let Ok((seed, result)) = results.recv_timeout(RUN_TIMEOUT) {
             let flow = take(result);
             let (seeds, running) = &mut *state.lock();
             running.remove(&seed);

@@ -22,7 +22,7 @@ pub use samples::{Latencies, Operation, Sample};
 
 /// More than these wait their turn, which counts toward their latency.
 const MAX_IN_FLIGHT: usize = 1500;
-const PATIENCE: Duration = Duration::from_secs(60);
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UserId(pub usize);
@@ -71,7 +71,7 @@ impl Load {
     pub async fn log_in(&self, user: UserId) -> anyhow::Result<Imap> {
         let (user, _) = &self.users[user.0];
         let session = Imap::open_inbox(user.imap, &user.address, &user.password);
-        timeout(PATIENCE, session).await?
+        timeout(OPERATION_TIMEOUT, session).await?
     }
 
     /// Leaves a session for a later open to use.
@@ -131,7 +131,7 @@ impl Load {
         work: impl Future<Output = anyhow::Result<(MessageId, Instant)>>,
     ) {
         let _turn = self.in_flight.acquire().await;
-        let (outcome, ended) = match timeout_at(intended + PATIENCE, work).await {
+        let (outcome, ended) = match timeout_at(intended + OPERATION_TIMEOUT, work).await {
             Ok(Ok((id, ended))) => (Ok(id), ended),
             Ok(Err(error)) => (Err(format!("{error:#}")), Instant::now()),
             Err(_) => (Err("no answer".into()), Instant::now()),

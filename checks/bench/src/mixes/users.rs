@@ -20,7 +20,7 @@ use super::mix::{Kind, Mix};
 use crate::cluster::user_address;
 use crate::load::{UserId, Zipf};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_SESSIONS_A_USER: usize = 16;
 const MAX_SENDERS: usize = 384;
 const LISTED_MESSAGES: usize = 50;
@@ -233,7 +233,9 @@ impl Users {
             }
             anyhow::Ok(0)
         };
-        let outcome = timeout(PATIENCE, work).await.context("no success in time");
+        let outcome = timeout(RETRY_TIMEOUT, work)
+            .await
+            .context("no success in time");
         outcome.flatten().with_context(|| user.address.clone())
     }
 
@@ -399,12 +401,12 @@ impl Users {
         let user = &self.all[user.0];
         user.sessions.close_idle();
         let work = async {
-            timeout(PATIENCE, self.converse(user, Knowing::Everything, &[])).await??;
+            timeout(RETRY_TIMEOUT, self.converse(user, Knowing::Everything, &[])).await??;
             let session = user.sessions.take().context("no session")?;
             let uids = user.mailbox.lock().begin_audit(session.imap.exists())?;
             user.sessions.keep(session);
             for some in uids.chunks(AUDITED_AT_ONCE) {
-                timeout(PATIENCE, self.fetch(user, Items::Everything, some)).await??;
+                timeout(RETRY_TIMEOUT, self.fetch(user, Items::Everything, some)).await??;
             }
             user.sessions.close_idle();
             user.mailbox.lock().end_audit()

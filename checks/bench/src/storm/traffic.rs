@@ -101,7 +101,7 @@ impl Traffic {
         to: &Zipf,
         until: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
-        const PATIENCE: std::time::Duration = std::time::Duration::from_secs(1800);
+        const STORM_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1800);
         let (mut senders, is_over) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
         for sender in 0..BULK_SENDERS {
             let (load, to, is_over) = (self.load.clone(), to.clone(), is_over.clone());
@@ -112,7 +112,7 @@ impl Traffic {
                 }
             });
         }
-        tokio::time::timeout(PATIENCE, until).await??;
+        tokio::time::timeout(STORM_TIMEOUT, until).await??;
         is_over.store(true, SeqCst);
         senders.join_all().await;
         Ok(())

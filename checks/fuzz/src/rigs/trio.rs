@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::{Call, Change, Clock, Database, Operation, Output, Refusal, Reply, Ticket};
 use candor_replica::{
-    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
+    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, DataFolderId,
 };
 use candor_replica::{Input, Message, NodeId, PATROL, Pacer, Replica, TICK};
 use candor_store::{Config, OpenMode, PageCache, Position, Store};
@@ -111,7 +111,7 @@ impl Trio {
         };
         let replica = Replica::new(
             node,
-            FolderId(0),
+            DataFolderId(0),
             store,
             self.pacers[node.0 as usize].clone(),
             self.outputs as u64,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use candor_cluster::fuzzing::{Credential, Record, State, Step, decide, exchange_credentials};
 use candor_cluster::{Applicant, NodeRecord, Process, Roster};
-use candor_replica::{FolderId, NodeId};
+use candor_replica::{DataFolderId, NodeId};
 use tokio::io::{join, sink};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -91,7 +91,7 @@ fn applicant(port: u16, port_key: u64, folder_key: u64) -> Applicant {
             host: "mail1".into(),
             pid: 7,
             data_dir: "/data".into(),
-            folder: FolderId(1),
+            folder: DataFolderId(1),
             port_key,
             folder_key,
         },

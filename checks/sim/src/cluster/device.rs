@@ -7,7 +7,7 @@ use candor_disk::{
     Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
     Slowness, Throttle,
 };
-use candor_replica::{FolderId, NodeId, NodeMemory, Placement};
+use candor_replica::{DataFolderId, NodeId, NodeMemory, Placement};
 use candor_store::IoId;
 use rand::RngExt;
 
@@ -23,7 +23,7 @@ const AMPLE_CAPACITY_BYTES: u64 = 1 << 40;
 
 pub(super) struct Device {
     pub disk: FaultyDisk<MemoryDisk>,
-    pub folder: FolderId,
+    pub folder: DataFolderId,
     /// What the disk held at some earlier time.
     pub backup: MemoryDisk,
     /// As the node has saved it, and as it was in that backup.
@@ -45,7 +45,7 @@ impl Device {
     pub fn new(random: &mut Random) -> Self {
         Self {
             disk: faulty(MemoryDisk::new(), random),
-            folder: FolderId(0),
+            folder: DataFolderId(0),
             backup: MemoryDisk::new(),
             placement: first_placement(),
             backed_up_placement: first_placement(),

@@ -17,7 +17,7 @@ use super::{Path, Totals, history};
 
 /// Longer than any message, or request to the coordinator, can be under way.
 const STRAGGLERS: Duration = Duration::from_secs(10);
-const PATIENCE: Duration = Duration::from_secs(30);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Leases end on whole seconds, and the active looks at them only now and then.
 const LEASE_SLACK: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -108,7 +108,7 @@ impl Cluster {
 
     /// A return to the preferred copy would start leases again, and replace an active that is stuck.
     fn prefer_the_active(&mut self) {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + RECOVERY_TIMEOUT;
         while Some(self.assignment().preferred()) != self.assignment().serving() {
             assert!(
                 self.now < deadline,
@@ -141,7 +141,7 @@ impl Cluster {
     }
 
     pub(super) fn expect(&mut self, problem: &str, is_done: impl Fn(&Self) -> bool) {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + RECOVERY_TIMEOUT;
         while !is_done(self) {
             assert!(self.now < deadline, "hang: {problem} {}", self.describe());
             self.run_for(LOOK_EVERY);
@@ -295,7 +295,7 @@ impl Cluster {
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
         // The active takes one tick when the leases have ended, even if there is no upload.
         // That may cut the only quiet stretch in two, and then the rest must follow it.
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + RECOVERY_TIMEOUT;
         while self.now <= self.stirred_at + STRAGGLERS {
             let is_lone = self.stirred_at < deadline
                 && (self.stirred_before_lease_tick).is_some_and(|at| at + STRAGGLERS < deadline);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::FaultRates;
-use candor_replica::{CoordinatorRequest, FolderId, Input, InstanceId, Message, NodeId};
+use candor_replica::{CoordinatorRequest, DataFolderId, Input, InstanceId, Message, NodeId};
 use candor_store::Epoch;
 use rand::RngExt;
 
@@ -117,7 +117,7 @@ impl Cluster {
 
     fn add_spare(&mut self, node: NodeId, is_clone: bool) {
         let mut machine = Node::new(&mut self.random, &self.swarm);
-        machine.device.folder = FolderId(self.random.random());
+        machine.device.folder = DataFolderId(self.random.random());
         if is_clone {
             machine.device = self.nodes[node].device.duplicate(&mut self.random);
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Assignment, History, Input, Move, NodeId, Placement};
+use candor_replica::{Assignment, EpochHistory, Input, Move, NodeId, Placement};
 use candor_store::sabotage::Sabotage;
 use candor_store::{PageId, Position};
 use rand::RngExt;
@@ -362,7 +362,7 @@ impl Cluster {
             && (active.serving().is_some() || Sabotage::DeleteOnOldRecord.is_on())
         {
             let is_kept = record.has_history_of(own.end())
-                && History::of(active.store()).includes(&History::of(own));
+                && EpochHistory::of(active.store()).includes(&EpochHistory::of(own));
             self.process(node).dismissal = Some((record, is_kept));
             self.input(node, Input::Dismiss);
         }

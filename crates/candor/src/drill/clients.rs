@@ -22,7 +22,7 @@ use crate::cli::words::count;
 use crate::dev::Manifest;
 
 pub const USERS: u32 = 24;
-const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const BETWEEN_READS: Duration = Duration::from_millis(40);
 
@@ -223,11 +223,11 @@ impl User {
 }
 
 async fn bounded<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    (timeout(PATIENCE, work).await).unwrap_or_else(|_| Err(anyhow!("no answer")))
+    (timeout(RETRY_TIMEOUT, work).await).unwrap_or_else(|_| Err(anyhow!("no answer")))
 }
 
 async fn wait_to_retry(started: Instant, error: anyhow::Error) -> anyhow::Result<()> {
-    if started.elapsed() >= PATIENCE {
+    if started.elapsed() >= RETRY_TIMEOUT {
         return Err(error);
     }
     sleep(RETRY_AFTER).await;

@@ -4,7 +4,7 @@ use std::fmt;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{FolderId, InstanceId, Member, Move, NotedCommit};
+use crate::{DataFolderId, InstanceId, Member, Move, NotedCommit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -145,7 +145,7 @@ impl Assignment {
         noted.max(self.commit_at_drop.unwrap_or_default())
     }
 
-    pub(crate) fn enrol(&mut self, node: NodeId, instance: InstanceId, folder: FolderId) {
+    pub(crate) fn enrol(&mut self, node: NodeId, instance: InstanceId, folder: DataFolderId) {
         let last = self.members.get(&node).copied();
         (self.members).insert(node, Member::succeeding(last, instance, folder));
     }

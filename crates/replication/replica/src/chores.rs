@@ -12,7 +12,7 @@ use crate::repair::Repair;
 
 const MAX_CHORES: usize = 16;
 /// A chore that gets no further for this long has failed.
-const PATIENCE: Duration = Duration::from_secs(30);
+const CHORE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChoreId(pub u64);
@@ -104,7 +104,7 @@ impl Chores {
         let checkpointed = self.checkpointed;
         self.running.retain_mut(|running| {
             let is_done = running.advance(cx, repair, checkpointed);
-            let is_stuck = cx.since(running.progress.1) > PATIENCE;
+            let is_stuck = cx.since(running.progress.1) > CHORE_STALL_TIMEOUT;
             if is_done || is_stuck {
                 let report = is_done.then(|| std::mem::take(&mut running.report));
                 end(cx, running.id, report);

@@ -22,8 +22,8 @@ use crate::space::Footprint;
 use crate::standing::Standing;
 use crate::vouch::Quorum;
 use crate::{
-    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, NotedCommit, Notice, Placement,
-    Room, SpaceGauge, Suspicion,
+    Action, DataFolderId, Health, InstanceId, Message, NoRoom, NodeId, NotedCommit, Notice,
+    Placement, Room, SpaceGauge, Suspicion,
 };
 
 /// How many committed epochs a standing lists. A copy that is further behind cannot be a candidate.
@@ -46,7 +46,7 @@ pub(crate) enum Reader {
 pub(crate) struct Context {
     pub me: NodeId,
     pub instance: InstanceId,
-    pub folder: FolderId,
+    pub folder: DataFolderId,
     /// The cluster came from an archive, so this database never begins anew.
     pub was_restored: bool,
     /// The node may have set a copy of this database aside, which repair can read.
@@ -113,7 +113,7 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+    pub fn new(me: NodeId, folder: DataFolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
         pacer.space().forget_files(store.config().database);
         Self {
             space: pacer.space(),
@@ -407,6 +407,6 @@ impl Context {
         let config = Config::new(DatabaseId(0), Identity([1; 16]));
         let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
         let store = opening.finish(&MemoryDisk::new()).unwrap();
-        Self::new(NodeId(0), FolderId(0), store, Pacer::default(), 0)
+        Self::new(NodeId(0), DataFolderId(0), store, Pacer::default(), 0)
     }
 }

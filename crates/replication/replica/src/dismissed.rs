@@ -9,7 +9,7 @@ use candor_store::sabotage::Sabotage;
 
 use crate::active::FINISH_PROBE_LIFETIME;
 use crate::context::Context;
-use crate::{History, Message, NodeId, Placement};
+use crate::{EpochHistory, Message, NodeId, Placement};
 
 /// Each side repeats itself at every patrol, so anything older no longer holds.
 const WORD_LIFETIME: Duration = Duration::from_secs(2);
@@ -64,7 +64,7 @@ impl Context {
         self.dismissals.ticket = Some((number, ticket));
         let message = Message::Dismissed {
             ticket,
-            history: History::of(&self.store),
+            history: EpochHistory::of(&self.store),
             has_pages: self.store.has_pages() && self.disk_works() && !is_misleading,
         };
         (copies.into_iter()).for_each(|node| self.send(node, message.clone()));
@@ -110,12 +110,12 @@ impl Context {
 
     /// No page is read after a restart until the fate of the log's tail is known, and nobody
     /// feeds a dismissed copy.
-    pub fn settle_tail(&mut self, from: NodeId, active: &History) {
+    pub fn settle_tail(&mut self, from: NodeId, active: &EpochHistory) {
         let serves = (self.coordinator.known.as_ref()).is_some_and(|it| it.active == from);
         if serves
             && self.is_dismissed()
             && self.store.is_recovering()
-            && let Some(end) = active.committed_part_of(&History::of(&self.store))
+            && let Some(end) = active.committed_part_of(&EpochHistory::of(&self.store))
             && self.cut(end).is_ok()
         {
             self.store.commit(end);

@@ -10,14 +10,14 @@ use crate::standing::{common_end, end_of};
 
 /// Where each epoch of a copy's log began and ended, from the very first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct History {
+pub struct EpochHistory {
     runs: Vec<Run>,
     ids: Vec<EpochId>,
     islands: Vec<Run>,
     known_commit: Position,
 }
 
-impl History {
+impl EpochHistory {
     pub fn of(store: &Store) -> Self {
         Self {
             runs: store.runs_from(Position::START),
@@ -67,7 +67,7 @@ mod tests {
     use crate::context::Context;
 
     /// Each epoch with the number of its records, and how many records are known to be committed.
-    fn history(epochs: &[(u32, u64)], committed: u64) -> History {
+    fn history(epochs: &[(u32, u64)], committed: u64) -> EpochHistory {
         let (mut end, mut parent) = (Position::START, Epoch(0));
         let runs = epochs.iter().map(|&(epoch, records)| {
             let (epoch, start) = (Epoch(epoch), end);
@@ -79,7 +79,7 @@ mod tests {
                 parent: std::mem::replace(&mut parent, epoch),
             }
         });
-        History {
+        EpochHistory {
             runs: runs.collect(),
             ids: Vec::new(),
             islands: Vec::new(),
@@ -124,7 +124,7 @@ mod tests {
             let mut store = Context::of_new_copy().store;
             store.lead(Epoch(1)).unwrap();
             store.mark(1, nonce).unwrap();
-            History::of(&store)
+            EpochHistory::of(&store)
         };
         assert!(!forked(1).includes(&forked(2)), "the fork is deleted");
         assert!(forked(1).includes(&forked(1)));

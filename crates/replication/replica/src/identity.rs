@@ -12,9 +12,9 @@ pub struct InstanceId(pub u64);
 
 /// One data folder. It is drawn at random when a node first finds the folder empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FolderId(pub u64);
+pub struct DataFolderId(pub u64);
 
-impl fmt::Display for FolderId {
+impl fmt::Display for DataFolderId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }
@@ -24,14 +24,14 @@ impl fmt::Display for FolderId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub instance: InstanceId,
-    pub folder: FolderId,
+    pub folder: DataFolderId,
     /// The folder before that one. It comes back when a missing disk is mounted again.
-    pub former_folder: Option<FolderId>,
+    pub former_folder: Option<DataFolderId>,
 }
 
 impl Member {
     /// The entry that replaces `last` when `instance` takes over in `folder`.
-    pub fn succeeding(last: Option<Self>, instance: InstanceId, folder: FolderId) -> Self {
+    pub fn succeeding(last: Option<Self>, instance: InstanceId, folder: DataFolderId) -> Self {
         let former_folder = last.and_then(|last| match last.folder == folder {
             true => last.former_folder,
             false => Some(last.folder),

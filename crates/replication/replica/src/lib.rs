@@ -45,8 +45,8 @@ pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use health::{
     Evidence, Health, HealthActions, HealthMessage, PacketCounts, Suspicion, Symptom,
 };
-pub use history::History;
-pub use identity::{FolderId, InstanceId, Member};
+pub use history::EpochHistory;
+pub use identity::{DataFolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, SetAsidePages, TICK};
 pub use message::{Message, Witness};
 pub use placement::{Move, MoveOrder, MoveRefusal, Placement};

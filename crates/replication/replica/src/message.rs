@@ -10,7 +10,7 @@ use candor_store::{Epoch, EpochId, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Standing;
-use crate::{History, InstanceId, NodeId, Placement};
+use crate::{EpochHistory, InstanceId, NodeId, Placement};
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
@@ -152,7 +152,7 @@ pub enum Message {
     /// The record no longer names the sender, which asks at every patrol whether it can be spared.
     Dismissed {
         ticket: u64,
-        history: History,
+        history: EpochHistory,
         has_pages: bool,
     },
     /// An answer: the sender has read every page right since it first saw the ticket.
@@ -160,7 +160,7 @@ pub enum Message {
         ticket: u64,
     },
     /// Another, from an active that lacks pages, to a copy that cannot read its own yet.
-    Kept(History),
+    Kept(EpochHistory),
     /// The record does not name the sender, but this later placement does. The active is told at
     /// every patrol.
     Undone(Placement),

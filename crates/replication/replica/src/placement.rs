@@ -137,7 +137,7 @@ impl Assignment {
     }
 
     /// Whether this record is as late as a dismissed copy's log, and on its timeline. Only if so, and
-    /// if the active's [`crate::History`] includes the copy's, is it deleted and not set aside (I11).
+    /// if the active's [`crate::EpochHistory`] includes the copy's, is it deleted and not set aside (I11).
     pub fn has_history_of(&self, end: LogPoint) -> bool {
         let (epoch, version) = (end.last.epoch, end.mark);
         let is_empty = end == LogPoint::GENESIS;

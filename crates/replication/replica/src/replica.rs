@@ -15,7 +15,7 @@ use crate::failover::Canvass;
 use crate::message::Witness;
 use crate::repair::Repair;
 use crate::roles::Role;
-use crate::{Action, FolderId, Input, Message, NodeId, Notice, Pacer, Proof, Room};
+use crate::{Action, DataFolderId, Input, Message, NodeId, Notice, Pacer, Proof, Room};
 
 /// One copy of one database, among its peers.
 ///
@@ -34,7 +34,7 @@ pub struct Replica {
 impl Replica {
     /// Starts untrusted, whatever the store holds. A node's copies share one `pacer`.
     /// `nonce` must be random.
-    pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+    pub fn new(me: NodeId, folder: DataFolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
         let cx = Context::new(me, folder, store, pacer, nonce);
         Self {
             role: Role::Leaderless(Canvass::new(&cx)),

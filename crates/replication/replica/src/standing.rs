@@ -2,13 +2,13 @@ use candor_store::{Epoch, EpochId, Position, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_waits::DiskWait;
-use crate::{FolderId, InstanceId, NotedCommit, Placement, Voters};
+use crate::{DataFolderId, InstanceId, NotedCommit, Placement, Voters};
 
 /// What a copy says of itself, from memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
     pub instance: InstanceId,
-    pub folder: FolderId,
+    pub folder: DataFolderId,
     pub promised: Epoch,
     /// The highest version of the assignment that it has seen or logged.
     pub version: u64,

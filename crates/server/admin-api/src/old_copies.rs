@@ -18,7 +18,7 @@ use super::chores::on_every_copy;
 use super::status::Survey;
 
 /// Small databases are read through within this, so a removal may follow a drain at once.
-const PATIENCE: Duration = Duration::from_secs(60);
+const READ_THROUGH_TIMEOUT: Duration = Duration::from_secs(60);
 const LOOK_AGAIN_DELAY: Duration = Duration::from_millis(500);
 /// A reading that ended longer ago says too little of the disks, and is made again.
 const READING_LIFETIME: Duration = Duration::from_secs(3600);
@@ -46,7 +46,7 @@ struct Progress {
 impl Readings {
     /// Why the node is still needed, if it is.
     pub(super) async fn need_of(&self, host: &Host, node: NodeId) -> Option<String> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + READ_THROUGH_TIMEOUT;
         while let Some(report) = host.report(node).await {
             let database = *report.copies.keys().next()?;
             let lacking = lacking_pages(host).await;

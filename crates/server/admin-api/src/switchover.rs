@@ -14,7 +14,7 @@ use super::error::parse_body;
 use super::status::{CopyState, CopySummary, DatabaseStatus, Survey};
 use super::{ApiError, Shared};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The request is a message, and may be lost.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// A suspect takes a database once it has gone this long without its symptom.
@@ -58,7 +58,7 @@ async fn record_preference(
 ) -> Result<(), ApiError> {
     let (started, mut next_ask) = (Instant::now(), Instant::now());
     while (host.assignment(database)).is_none_or(|record| record.preferred() != node) {
-        if started.elapsed() > PATIENCE {
+        if started.elapsed() > SWITCHOVER_TIMEOUT {
             return Err(ApiError::PreferenceUnrecorded(node));
         }
         if Instant::now() >= next_ask {
@@ -74,7 +74,7 @@ async fn record_preference(
 async fn await_recovery(host: &Host, node: NodeId) -> Result<(), ApiError> {
     let started = Instant::now();
     while let Some(suspect) = (host.suspects().remove(&node)).filter(|it| it.well_for < WELL_FOR) {
-        if started.elapsed() > PATIENCE {
+        if started.elapsed() > SWITCHOVER_TIMEOUT {
             return Err(ApiError::NoSuccessor(format!(
                 "node {node} would lose the database straight away, since {}",
                 suspect.evidence
@@ -104,7 +104,7 @@ pub(super) async fn run(
     await_recovery(host, to).await?;
     let (started, mut next_ask) = (Instant::now(), Instant::now());
     while status.active != Some(to) {
-        if started.elapsed() > PATIENCE {
+        if started.elapsed() > SWITCHOVER_TIMEOUT {
             return Err(ApiError::SwitchoverUnfinished(to));
         }
         if status.active.is_some() && Instant::now() >= next_ask {

@@ -14,7 +14,7 @@ use candor_mail::{
     Reply, Request,
 };
 use candor_replica::{
-    Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, FolderId,
+    Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, DataFolderId,
     Health, Input, NodeId, Pacer, RepairSettings, SpaceReport,
 };
 use candor_router::Route;
@@ -47,7 +47,7 @@ const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
 const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 /// Says which data folder lies at the node's path now, or why it must not be used. It may block.
-pub type IdentifyFolder = Arc<dyn Fn() -> Result<FolderId, String> + Send + Sync>;
+pub type IdentifyFolder = Arc<dyn Fn() -> Result<DataFolderId, String> + Send + Sync>;
 
 pub struct HostSettings {
     pub me: NodeId,

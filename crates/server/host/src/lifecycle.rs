@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::Database;
-use candor_replica::{FolderId, History, Input, Placement, Replica, TICK};
+use candor_replica::{DataFolderId, EpochHistory, Input, Placement, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
@@ -82,7 +82,7 @@ async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
         record = host.await_dismissal(copy, saved) => {
             let log = copy.inspect(|database| {
                 let store = database.replica().store();
-                (store.end(), History::of(store))
+                (store.end(), EpochHistory::of(store))
             });
             copy.drive(host, [Work::Input(Input::Dismiss)]);
             (run(host, copy).await, Some((record, log.ok())))
@@ -97,7 +97,7 @@ async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
 }
 
 /// The copy stays closed for as long as the folder is not this node's to use.
-async fn identify_folder(host: &Host, copy: &HostedCopy) -> FolderId {
+async fn identify_folder(host: &Host, copy: &HostedCopy) -> DataFolderId {
     loop {
         let identify = host.0.identify_folder.clone();
         match tokio::task::spawn_blocking(move || identify()).await {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use candor_disk::{DatabaseId, FileId, FileKind};
 use candor_replica::{
-    Assignment, CoordinatorRequest, History, Input, Move, MoveRefusal, NodeId, NotRestored,
+    Assignment, CoordinatorRequest, EpochHistory, Input, Move, MoveRefusal, NodeId, NotRestored,
     Placement, RoleName,
 };
 use candor_store::{LogPoint, StoreError};
@@ -231,7 +231,9 @@ impl Host {
 
     pub(crate) fn tell_history(&self, database: DatabaseId) -> Response {
         let history = self.0.copies.get(&database).map(|copy| {
-            copy.inspect(|it| (it.replica().serving()).map(|_| History::of(it.replica().store())))
+            copy.inspect(|it| {
+                (it.replica().serving()).map(|_| EpochHistory::of(it.replica().store()))
+            })
         });
         match history {
             Some(Ok(Some(history))) => Response::History(history),
@@ -252,7 +254,7 @@ impl Host {
         &self,
         copy: &HostedCopy,
         record: &Assignment,
-        log: Option<(LogPoint, History)>,
+        log: Option<(LogPoint, EpochHistory)>,
     ) {
         let (database, pacer) = (copy.id, self.0.pacer.clone());
         let asking = self.ask(record.active, Question::History(database));

@@ -9,7 +9,7 @@ use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{
-    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, NodeMemory,
+    Chore, ChoreReport, EpochHistory, HealthMessage, Loss, Message, MoveOrder, NodeId, NodeMemory,
     NotRestored, Poll, Vote, Witness,
 };
 use candor_store::{Epoch, Lsn};
@@ -85,7 +85,7 @@ pub(crate) enum Response {
     Incidents(IncidentExtract),
     /// Where it is kept, or why it could not be.
     Evidence(Result<Option<String>, String>),
-    History(History),
+    History(EpochHistory),
     Confirmed(Lsn),
     SetAside(SetAsideAnswer),
     Archive(archive::Told),

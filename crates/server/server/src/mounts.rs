@@ -13,7 +13,7 @@ use candor_cluster::Layout;
 use candor_config::Config;
 use candor_config::data_folder::{DataFolder, FolderError};
 use candor_process::files::{FolderLock, Inode};
-use candor_replica::{FolderId, NodeId};
+use candor_replica::{DataFolderId, NodeId};
 use parking_lot::Mutex;
 
 const OWNER_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,7 +56,7 @@ impl Mounts {
     }
 
     /// Claims the folder, as a start would, if it is not one that this process knows.
-    pub fn identify(&self) -> Result<FolderId, FolderError> {
+    pub fn identify(&self) -> Result<DataFolderId, FolderError> {
         let mut claimed = self.claimed.lock();
         let inode = match std::fs::metadata(&self.path) {
             Ok(metadata) => Some(Inode::of(&metadata)),

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::seldom::Seldom;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const PROXY_HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Version 2 may carry more than addresses, such as the names in a certificate.
 const MAX_HEADER_BYTES: usize = 4096;
 const PEEK_BYTES: usize = 256;
@@ -31,7 +31,7 @@ pub async fn find_client(
     if !proxies.iter().any(|proxy| proxy.contains(peer.ip())) {
         return Some(peer);
     }
-    let header = Box::pin(timeout(PATIENCE, read_header(stream))).await;
+    let header = Box::pin(timeout(PROXY_HEADER_TIMEOUT, read_header(stream))).await;
     match header.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         // A proxy's own connection, such as a health check, names no client.
         Ok(client) => Some(client.unwrap_or(peer)),

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 /// About the longest that work waits behind other work while there is a thread to spare.
-const PATIENCE: Duration = Duration::from_millis(1);
+const JOIN_IN_AFTER: Duration = Duration::from_millis(1);
 /// Each thread keeps memory of its own, and a full server's mail needs less than one.
 const MAX_THREADS: usize = 8;
 /// While a thread stands by, work from outside the runtime waits for the next packet. With fewer
@@ -81,8 +81,8 @@ impl Floor {
         }
         let mut holder = self.holder.lock();
         match *holder {
-            Some((other, since)) if other != me && now < since + PATIENCE => {
-                Some(since + PATIENCE - now)
+            Some((other, since)) if other != me && now < since + JOIN_IN_AFTER => {
+                Some(since + JOIN_IN_AFTER - now)
             }
             _ => {
                 *holder = Some((me, now));
@@ -107,13 +107,16 @@ mod tests {
         let (floor, [first, second], start) = (Floor::default(), two_threads(), Instant::now());
         let mut calls: Vec<_> = (0..BUSY_CALLS).map(|_| floor.busy()).collect();
         assert_eq!(floor.claim(first, start), None);
-        assert_eq!(floor.claim(second, start), Some(PATIENCE));
-        assert_eq!(floor.claim(first, start + PATIENCE / 2), None);
-        assert_eq!(floor.claim(second, start + PATIENCE), Some(PATIENCE / 2));
+        assert_eq!(floor.claim(second, start), Some(JOIN_IN_AFTER));
+        assert_eq!(floor.claim(first, start + JOIN_IN_AFTER / 2), None);
+        assert_eq!(
+            floor.claim(second, start + JOIN_IN_AFTER),
+            Some(JOIN_IN_AFTER / 2)
+        );
 
-        let late = start + 2 * PATIENCE;
+        let late = start + 2 * JOIN_IN_AFTER;
         assert_eq!(floor.claim(second, late), None);
-        assert_eq!(floor.claim(first, late), Some(PATIENCE));
+        assert_eq!(floor.claim(first, late), Some(JOIN_IN_AFTER));
         calls.pop();
         assert_eq!(floor.claim(first, late), None);
     }

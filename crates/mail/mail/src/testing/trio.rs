@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_disk::{Buffer, DatabaseId, Disk, FileKind, MemoryDisk};
 use candor_disk::{Fault, FaultOptions, FaultyDisk, Rule};
 use candor_replica::{
-    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
+    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, DataFolderId,
 };
 use candor_replica::{Input, Message, NodeId, Pacer, RepairSettings, Replica, TICK};
 use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Store};
@@ -80,7 +80,7 @@ impl Trio {
                 ..RepairSettings::default()
             });
             self.numbers += 1;
-            let replica = Replica::new(node, FolderId(0), store, pacer, self.numbers);
+            let replica = Replica::new(node, DataFolderId(0), store, pacer, self.numbers);
             self.copies.insert(node, Database::new(replica));
             let peers = NODES.into_iter().filter(|&peer| peer != node);
             self.inputs

@@ -13,7 +13,7 @@ use crate::NodeId;
 use crate::message::Ack;
 
 /// An answer that takes this long is late. Then nothing waits for it, and the standby is asked too.
-const PATIENCE: Duration = Duration::from_millis(5);
+const ACK_LATE_AFTER: Duration = Duration::from_millis(5);
 /// This much log is worth a write of its own.
 pub(super) const GROUP_BYTES: u64 = 256 << 10;
 
@@ -36,7 +36,7 @@ impl<T: Copy + Ord> Flight<T> {
 
     fn leave(&mut self, through: T, now: Duration) {
         if through > self.through {
-            (self.through, self.late_at) = (through, now + PATIENCE);
+            (self.through, self.late_at) = (through, now + ACK_LATE_AFTER);
         }
     }
 
@@ -226,20 +226,23 @@ mod tests {
             ..synced
         };
         dispatch.release(unsynced, false, NOW);
-        let later = NOW + 10 * PATIENCE;
+        let later = NOW + 10 * ACK_LATE_AFTER;
         assert!(!dispatch.is_acker_late(unsynced, later));
         dispatch.release(synced, false, later);
         assert!(!dispatch.is_acker_late(synced, later));
-        assert_eq!(dispatch.deadline(synced, later), Some(later + PATIENCE));
-        assert!(dispatch.is_acker_late(synced, later + PATIENCE));
+        assert_eq!(
+            dispatch.deadline(synced, later),
+            Some(later + ACK_LATE_AFTER)
+        );
+        assert!(dispatch.is_acker_late(synced, later + ACK_LATE_AFTER));
     }
 
     #[test]
     fn later_probes_do_not_hide_that_one_is_late() {
         let (mut dispatch, progress) = (awaiting_answers(), progress(100, 100, 0));
         dispatch.request_probe();
-        dispatch.release(progress, false, NOW + PATIENCE / 2);
-        assert!(dispatch.is_acker_late(progress, NOW + PATIENCE));
+        dispatch.release(progress, false, NOW + ACK_LATE_AFTER / 2);
+        assert!(dispatch.is_acker_late(progress, NOW + ACK_LATE_AFTER));
     }
 
     #[test]

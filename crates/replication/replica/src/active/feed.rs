@@ -13,7 +13,7 @@ use crate::context::{BATCH_BYTES, Context, Reader};
 use crate::invariant::invariant;
 use crate::message::{Ack, Append, Session};
 use crate::standing::{Standing, common_end};
-use crate::{Assignment, FolderId, InstanceId, Message, NodeId, Notice};
+use crate::{Assignment, DataFolderId, InstanceId, Message, NodeId, Notice};
 
 /// The most log that a passive may have been sent and not have synced.
 pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
@@ -31,7 +31,7 @@ pub(super) struct Feed {
     node: NodeId,
     stage: Stage,
     /// Who began the session. Sessions are random, so every acknowledgement in it is that one's.
-    pub follower: (InstanceId, FolderId),
+    pub follower: (InstanceId, DataFolderId),
     /// The passive's last word, in this session.
     pub ack: Option<Ack>,
     /// When it last synced more, or owed nothing.

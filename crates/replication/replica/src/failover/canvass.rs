@@ -16,7 +16,7 @@ const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
 const FORGET_AFTER: Duration = Duration::from_secs(1);
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 /// How long a better placed copy, or one that has just claimed an epoch, is left to get on with it.
-const PATIENCE: Duration = Duration::from_millis(700);
+const BETTER_COPY_HEAD_START: Duration = Duration::from_millis(700);
 /// By then an active would have put back a placement that the coordinator has forgotten.
 const RECORD_PLACEMENT_AFTER: Duration = Duration::from_secs(3);
 /// A copy that hears no other may merely be cut off, and its claim would depose a working active.
@@ -150,7 +150,7 @@ impl Canvass {
         let (_, since) = *self.possible_since.get_or_insert((known.epoch, cx.now));
         let is_under_way = cx.up.contains(&known.candidate)
             && (heard.get(&known.candidate)).is_none_or(|its| its.promised < known.epoch);
-        let delay = PATIENCE * (rank + u32::from(is_under_way));
+        let delay = BETTER_COPY_HEAD_START * (rank + u32::from(is_under_way));
         // Two claims in a row have failed, perhaps on the word of a copy that is about to speak.
         let is_unheard = |node| cx.up.contains(&node) && !heard.contains_key(&node);
         let awaits_third = known.epoch.0.saturating_sub(known.published_epoch.0) >= 2

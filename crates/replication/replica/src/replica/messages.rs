@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::repair::Lending;
 use crate::roles::Role;
-use crate::{History, Message, NodeId};
+use crate::{EpochHistory, Message, NodeId};
 
 impl Replica {
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
@@ -108,7 +108,13 @@ impl Replica {
         }
     }
 
-    fn answer_dismissed(&mut self, node: NodeId, ticket: u64, history: &History, has_pages: bool) {
+    fn answer_dismissed(
+        &mut self,
+        node: NodeId,
+        ticket: u64,
+        history: &EpochHistory,
+        has_pages: bool,
+    ) {
         let is_serving = self.serving().is_some();
         let is_abreast =
             is_serving || matches!(&self.role, Role::Passive(passive) if passive.is_caught_up());
@@ -117,7 +123,7 @@ impl Replica {
             cx.send(node, Message::Whole { ticket });
         }
         // On a fork, the same version may name other bytes.
-        let own = History::of(&cx.store);
+        let own = EpochHistory::of(&cx.store);
         if !own.includes(history) {
             return;
         }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
-use candor_replica::FolderId;
+use candor_replica::DataFolderId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Process {
     pub host: String,
     pub pid: u32,
     pub data_dir: String,
-    pub folder: FolderId,
+    pub folder: DataFolderId,
     /// Names its peer port on one running kernel. Only one process can listen there, so a later
     /// process with the same key knows that this one is dead.
     pub port_key: u64,

@@ -133,7 +133,7 @@ pub fn decide(
 
 #[cfg(test)]
 mod tests {
-    use candor_replica::FolderId;
+    use candor_replica::DataFolderId;
     use tokio::sync::watch;
 
     use super::*;
@@ -152,7 +152,7 @@ mod tests {
                 host: "mail1".into(),
                 pid: 7,
                 data_dir: "/data".into(),
-                folder: FolderId(1),
+                folder: DataFolderId(1),
                 port_key,
                 folder_key,
             },

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::backend::Transaction;
-use super::client::PATIENCE;
+use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
 
@@ -53,7 +53,7 @@ impl Coordinator {
     pub async fn archive(&self) -> Result<(Option<ArchiveRecord>, u64), CoordinatorError> {
         let key = self.keys().other(ArchiveRecord::NAME);
         let (swap, gets) = (None, vec![key.clone()]);
-        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + PATIENCE);
+        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + CALL_TIMEOUT);
         let (values, generation) = self.transact_checked(&transaction, deadline).await?;
         let record = values[0].as_ref().map(|it| ArchiveRecord::decode(&key, it));
         Ok((record.transpose()?, generation))
@@ -89,7 +89,7 @@ impl Coordinator {
         database: DatabaseId,
         new: ArchivedEnd,
     ) -> Result<(), CoordinatorError> {
-        let (deadline, mut swap) = (Instant::now() + 2 * PATIENCE, None);
+        let (deadline, mut swap) = (Instant::now() + 2 * CALL_TIMEOUT, None);
         while Instant::now() < deadline {
             let (stored, bytes) = (self.transact_record(self.archived_key(database), swap)).await?;
             if stored.is_some_and(|it: ArchivedEnd| it.covers(&new)) {

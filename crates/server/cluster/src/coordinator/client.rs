@@ -21,7 +21,7 @@ use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
 
 /// For a whole call, however many round trips it takes.
-pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const LATE_WATCH_GRACE: Duration = Duration::from_millis(500);
 const WATCH_QUEUE: usize = 256;
@@ -69,7 +69,7 @@ impl Coordinator {
     }
 
     async fn read_layout(&self, may_store: bool) -> Result<(), CoordinatorError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + CALL_TIMEOUT;
         let key = self.0.keys.layout();
         let mut transaction = Transaction {
             swap: None,
@@ -104,7 +104,7 @@ impl Coordinator {
         database: DatabaseId,
         request: CoordinatorRequest,
     ) -> Result<CoordinatorReply, CoordinatorError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + CALL_TIMEOUT;
         self.check_database(database)?;
         let Shared { layout, keys, .. } = &*self.0;
         let (key, copies) = (keys.database(database), layout.copies(database));
@@ -180,7 +180,7 @@ impl Coordinator {
         node: NodeId,
         commits: &BTreeMap<DatabaseId, NotedCommit>,
     ) -> Result<(), CoordinatorError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + CALL_TIMEOUT;
         for database in commits.keys() {
             self.check_database(*database)?;
         }
@@ -284,7 +284,7 @@ impl Coordinator {
         let prefix = self.0.keys.databases();
         let opening = self.0.backend.list_and_watch(&prefix);
         let mut watch = self
-            .call(Access::Read, Instant::now() + PATIENCE, opening)
+            .call(Access::Read, Instant::now() + CALL_TIMEOUT, opening)
             .await?;
         self.0.watch_began.send_replace(());
         loop {
@@ -315,7 +315,7 @@ impl Coordinator {
             is_late = false;
             changes
         };
-        let deadline = Instant::now() + HEARTBEAT + PATIENCE;
+        let deadline = Instant::now() + HEARTBEAT + CALL_TIMEOUT;
         let outcome = self.call(Access::Read, deadline, first).await;
         if !is_late {
             return outcome;
@@ -323,7 +323,7 @@ impl Coordinator {
         let (swap, gets) = (None, vec![self.0.keys.layout()]);
         let read = Transaction { swap, gets };
         let answers_otherwise = async {
-            while (self.transact(&read, Instant::now() + PATIENCE).await).is_err() {
+            while (self.transact(&read, Instant::now() + CALL_TIMEOUT).await).is_err() {
                 sleep(WATCH_AGAIN_AFTER).await;
             }
             self.0.watch_began.send_replace(());

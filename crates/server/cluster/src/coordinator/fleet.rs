@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::backend::{Swap, Transaction};
-use super::client::PATIENCE;
+use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
 use crate::Membership;
@@ -58,7 +58,7 @@ impl Coordinator {
         &self,
         mut change: impl FnMut(&mut Orders) -> Result<(), E>,
     ) -> Result<Orders, E> {
-        let (deadline, mut swap) = (Instant::now() + 2 * PATIENCE, None);
+        let (deadline, mut swap) = (Instant::now() + 2 * CALL_TIMEOUT, None);
         while Instant::now() < deadline {
             let (stored, bytes) = self.transact_record(self.keys().orders(), swap).await?;
             let stored: Orders = stored.unwrap_or_default();
@@ -109,7 +109,7 @@ impl Coordinator {
             new: new.encode(),
         });
         let gets = vec![key.clone()];
-        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + PATIENCE);
+        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + CALL_TIMEOUT);
         let bytes = self.transact(&transaction, deadline).await?.remove(0);
         let record = bytes.as_ref().map(|it| R::decode(&key, it)).transpose()?;
         Ok((record, bytes))

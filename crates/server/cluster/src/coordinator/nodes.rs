@@ -9,7 +9,7 @@ use candor_replica::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::backend::{Entry, HEARTBEAT, PAGE_ENTRIES, Swap, Transaction};
-use super::client::PATIENCE;
+use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError, Orders};
 use crate::NodeRecord;
@@ -83,11 +83,11 @@ impl Coordinator {
         listed: &impl Fn(),
     ) -> Result<Infallible, CoordinatorError> {
         let prefix = self.keys().nodes();
-        let opening = timeout(PATIENCE, self.backend().list_and_watch(&prefix));
+        let opening = timeout(CALL_TIMEOUT, self.backend().list_and_watch(&prefix));
         let mut watch = opening.await.map_err(CoordinatorError::unavailable)??;
         let mut has_orders = false;
         loop {
-            let entries = timeout(HEARTBEAT + PATIENCE, watch.next()).await;
+            let entries = timeout(HEARTBEAT + CALL_TIMEOUT, watch.next()).await;
             let entries = entries.map_err(CoordinatorError::unavailable)??;
             let is_last_page = entries.len() < PAGE_ENTRIES;
             for Entry { key, value } in entries {
@@ -122,7 +122,7 @@ impl Coordinator {
     ) -> Result<StoredNode, CoordinatorError> {
         let key = self.keys().node(node);
         let gets = vec![key.clone()];
-        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + PATIENCE);
+        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + CALL_TIMEOUT);
         let bytes = self.transact(&transaction, deadline).await?.remove(0);
         let record = bytes.as_ref().map(|it| NodeRecord::decode(&key, it));
         Ok(StoredNode {

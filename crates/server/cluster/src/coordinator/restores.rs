@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::backend::{Progress, Swap, Transaction, Values};
-use super::client::PATIENCE;
+use super::client::CALL_TIMEOUT;
 use super::health::Access;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
@@ -85,7 +85,7 @@ impl Coordinator {
     /// For a restore that no node can see. Nothing is lost by saying it needlessly, but a database
     /// without a working active then waits for all of its copies.
     pub async fn declare_restore(&self) -> Result<(), CoordinatorError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + CALL_TIMEOUT;
         let mut found = self.look(deadline).await?;
         let old = found.id();
         while found.id() == old {
@@ -97,7 +97,7 @@ impl Coordinator {
 
     /// A watch shows records as they are stored. See [`candor_replica::Assignment::as_of`].
     pub async fn generation(&self) -> Result<u64, CoordinatorError> {
-        Ok(self.look(Instant::now() + PATIENCE).await?.id())
+        Ok(self.look(Instant::now() + CALL_TIMEOUT).await?.id())
     }
 
     pub(super) fn was_just_in(&self, generation: u64) -> bool {
@@ -131,7 +131,7 @@ impl Coordinator {
     async fn record_raft_index(&self, revision: &mut Option<u64>) -> Result<(), CoordinatorError> {
         let mut is_due = false;
         loop {
-            let deadline = Instant::now() + PATIENCE;
+            let deadline = Instant::now() + CALL_TIMEOUT;
             let found = self.look(deadline).await?;
             let (raft_index, stored) = (found.raft_index(), found.generation);
             let Some(progress) = found.progress else {

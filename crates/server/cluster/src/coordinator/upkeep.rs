@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::backend::{Backend, Swap, Transaction};
-use super::client::PATIENCE;
+use super::client::CALL_TIMEOUT;
 use super::etcd::{self, Compaction};
 use super::records::ROOT;
 use super::{Coordinator, CoordinatorError};
@@ -78,7 +78,10 @@ impl Coordinator {
             swap: Some(swap),
             gets: Vec::new(),
         };
-        (self.transact(&transaction, Instant::now() + PATIENCE).await).map(drop)
+        (self
+            .transact(&transaction, Instant::now() + CALL_TIMEOUT)
+            .await)
+            .map(drop)
     }
 
     async fn keep_compacting(&self) {

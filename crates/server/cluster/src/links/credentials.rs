@@ -107,7 +107,7 @@ mod tests {
     use std::net::SocketAddr;
 
     use candor_dial::Destination;
-    use candor_replica::FolderId;
+    use candor_replica::DataFolderId;
     use tokio::io::duplex;
 
     use super::*;
@@ -132,7 +132,7 @@ mod tests {
             host: "mail".into(),
             pid: 1,
             data_dir: "/data".into(),
-            folder: FolderId(1),
+            folder: DataFolderId(1),
             port_key,
             folder_key: 1,
         };

@@ -16,7 +16,7 @@ use candor_cluster::{Layout, Membership};
 use candor_mail::LEVEL;
 use candor_process::files::FolderLock;
 use candor_process::random_bytes;
-use candor_replica::{FolderId, NodeId};
+use candor_replica::{DataFolderId, NodeId};
 
 use stamp::Stamp;
 
@@ -34,7 +34,7 @@ const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug)]
 pub struct DataFolder {
     pub path: PathBuf,
-    pub id: FolderId,
+    pub id: DataFolderId,
     /// Names the lock that this process holds on it.
     pub lock_key: u64,
     /// It had no intact owner file, so `id` has just been drawn.
@@ -88,7 +88,7 @@ pub enum FolderError {
 struct Owner {
     cluster_id: [u8; 16],
     node: NodeId,
-    folder: FolderId,
+    folder: DataFolderId,
 }
 
 impl DataFolder {
@@ -135,7 +135,7 @@ impl DataFolder {
         let owner = owner.unwrap_or_else(|| Owner {
             cluster_id: layout.cluster_id,
             node,
-            folder: FolderId(u64::from_le_bytes(random_bytes())),
+            folder: DataFolderId(u64::from_le_bytes(random_bytes())),
         });
         // A file that cannot be read now may be readable at the next start, so it is left alone.
         if is_new && is_readable {
@@ -167,7 +167,7 @@ impl DataFolder {
         path: &Path,
         node: NodeId,
         layout: &Layout,
-    ) -> Result<Option<FolderId>, FolderError> {
+    ) -> Result<Option<DataFolderId>, FolderError> {
         let text = read_checked(&path.join(OWNER_FILE)).ok().flatten();
         let owner = text.and_then(|it| Owner::parse(&it));
         (owner.map(|it| it.check(path, node, layout).map(|()| it.folder))).transpose()
@@ -175,7 +175,7 @@ impl DataFolder {
 
     /// For a folder that was emptied while the node ran. Its copies catch up under `folder`, so the
     /// next start must find that id.
-    pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+    pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: DataFolderId) {
         if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
             if matches!(path.join(LAYOUT_FILE).try_exists(), Ok(false)) {
                 _ = write_checked(path, LAYOUT_FILE, &Stamp::text(None));
@@ -186,7 +186,7 @@ impl DataFolder {
 
     /// Reads the owner file from the disk, and writes it again if it is damaged, unreadable or gone.
     /// Otherwise the next start would take a full folder for a new one.
-    pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+    pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: DataFolderId) {
         let owner = path.join(OWNER_FILE);
         if let Ok(file) = File::open(&owner) {
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
@@ -210,7 +210,7 @@ impl DataFolder {
         }
     }
 
-    fn write_owner(path: &Path, name: &str, node: NodeId, layout: &Layout, folder: FolderId) {
+    fn write_owner(path: &Path, name: &str, node: NodeId, layout: &Layout, folder: DataFolderId) {
         let owner = Owner {
             cluster_id: layout.cluster_id,
             node,
@@ -289,7 +289,7 @@ impl Owner {
         Some(Self {
             cluster_id: hex::FromHex::from_hex(values.next()?).ok()?,
             node: NodeId(values.next()?.parse().ok()?),
-            folder: FolderId(u64::from_str_radix(values.next()?, 16).ok()?),
+            folder: DataFolderId(u64::from_str_radix(values.next()?, 16).ok()?),
         })
     }
 }

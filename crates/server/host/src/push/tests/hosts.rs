@@ -26,7 +26,7 @@ use crate::{Host, HostSettings, Lookout};
 const DATABASE: DatabaseId = DatabaseId(0);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const SECRET: Secret = Secret([7; 32]);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Rig {
@@ -69,7 +69,7 @@ impl Rig {
             let settings = HostSettings {
                 tidy_up: || (),
                 roster: roster.clone(),
-                identify_folder: Arc::new(|| Ok(candor_replica::FolderId(0))),
+                identify_folder: Arc::new(|| Ok(candor_replica::DataFolderId(0))),
                 me,
                 layout: layout.clone(),
                 peers,
@@ -90,7 +90,7 @@ impl Rig {
                     host: String::new(),
                     pid: 0,
                     data_dir: String::new(),
-                    folder: candor_replica::FolderId(0),
+                    folder: candor_replica::DataFolderId(0),
                     port_key: me.0.into(),
                     folder_key: 0,
                 },
@@ -107,7 +107,7 @@ impl Rig {
                 sleep(POLL).await;
             }
         };
-        timeout(PATIENCE, handed_over).await.unwrap();
+        timeout(TEST_TIMEOUT, handed_over).await.unwrap();
         let account = Account {
             password_hash: "hash".into(),
             quota_bytes: None,
@@ -161,7 +161,7 @@ async fn settled_lookout(host: &Host) -> Lookout {
 }
 
 async fn assert_stirred(lookout: &mut Lookout) {
-    (timeout(PATIENCE, lookout.stirred()).await).expect("a wake-up was lost");
+    (timeout(TEST_TIMEOUT, lookout.stirred()).await).expect("a wake-up was lost");
 }
 
 /// On a runtime with one thread, the queue stays full until the caller next waits.
@@ -255,5 +255,5 @@ async fn idle_passives_replace_an_active_that_closed_without_a_word() {
             sleep(POLL).await;
         }
     };
-    timeout(PATIENCE, replaced).await.unwrap();
+    timeout(TEST_TIMEOUT, replaced).await.unwrap();
 }
