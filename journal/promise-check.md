@@ -5,7 +5,8 @@ runs every node as its own process, records what clients send and get back while
 to this list. A promise that is broken is a bug, even where a document lists the breach as known. Change the product to keep a
 promise, and do not reword or renumber the list.
 
-To add a check, add a row here, a column of verdicts to each table, and a section at the end.
+The tables below are those of checks 1 to 5. Since check 6 the list is [promise-list.md](../docs/reference/promise-list.md), with the same numbers.
+To add a check, add a row here, and a section with its verdicts at the end.
 
 | Check | Date | Commits | Holds | Broken | Not checked |
 |---|---|---|---|---|---|
@@ -15,6 +16,7 @@ To add a check, add a row here, a column of verdicts to each table, and a sectio
 | [3](#check-3) | 2027-01-06 | 150d936 | 52 | 40: 1, 4, 5, 8, 11, 17, 18, 22, 23, 25, 26, 27, 28, 32, 33, 36, 37, 38, 39, 46, 50, 51, 61, 63, 64, 65, 66, 67, 68, 70, 71, 72, 73, 74, 75, 76, 77, 81, 82, 90 | 1: 93 |
 | [4](#check-4) | 2027-01-06 | d6445b9 | 52 | 40: 1, 3, 4, 5, 6, 8, 11, 17, 19, 22, 23, 26, 27, 28, 32, 33, 36, 37, 38, 39, 42, 46, 50, 51, 55, 61, 63, 65, 66, 67, 70, 71, 72, 73, 74, 75, 77, 80, 81, 90 | 1: 93 |
 | [5](#check-5) | 2027-01-06 | 3c92256, 0c18721, 6059c2f, 3ad273a | 53 | 39: 1, 3, 4, 5, 6, 8, 11, 17, 22, 23, 26, 27, 28, 32, 33, 36, 37, 38, 39, 42, 46, 49, 50, 51, 55, 61, 63, 65, 66, 67, 70, 71, 72, 73, 74, 75, 77, 81, 90 | 1: 93 |
+| [6](#check-6) | 2027-01-08 | 1bdd257, b504d66, c9bbe5a | 73 | 24: 3, 6, 8, 17, 22, 26, 28, 36, 37, 39, 49, 55, 61, 63, 65, 70, 71, 73, 77, 81, 95, 99, 103, 109 | 15: 9, 40, 41, 43, 56, 62, 78, 79, 85, 89, 96, 98, 100, 101, 110 |
 
 *Holds* means that what is named was run, and showed no breach. That is weak evidence: random runs found none of the known losses.
 *Known* marks a breach that was taken from a test that is expected to fail, or from a document, and not seen in this check.
@@ -309,3 +311,65 @@ The `250` that a paused node holds up (70) is listed there, but the test of that
 
 **Not checked**, beyond what the verdicts say: separate machines; an idle machine; any benchmark; XFS; an upgrade from 509fc70; adding or replacing a member of etcd; the 64 partners of 58 and the two copies at a time of 62;
 the rest of the suite, the simulator, the model of the protocol and the Rust tests; and **most promises on 6059c2f and 3ad273a**, on which only the last three rows ran. No code has changed since.
+
+## Check 6
+
+This is the first check of the [112 promises](../docs/reference/promise-list.md). It ran in release builds without LTO, on one overloaded machine (a load of 40 to 230 on 32 cores), in half an hour.
+`tests/harness/checker.py` alone judged the records. *Features* are the six tests that [promises.md](../docs/reference/promises.md#features-under-the-same-load) describes, which were written for this check.
+All ran on the real disk, unless a row says otherwise.
+
+| What ran | On | Result |
+|---|---|---|
+| Three soaks of 3 minutes, seeds 10810101 to 3 | 1bdd257 | 155 faults, 315,089 requests, no violation. The longest outage of a database was 9.9 s, and 2.1 s with one faulty node |
+| `test_long_faults`, seed 1081002 | 1bdd257 | 9 runs, 123,539 requests, no violation. The longest outage was 30.5 s, with one node away and two caches lost |
+| Features, seed 1081001 | 1bdd257 | 41,374 requests, no violation |
+| Features, seed 1081003, and 1081004 with two rounds | b504d66 | 98,985 requests, no violation |
+| Three runs of a script, not kept, on tmpfs, seeds 1081005 to 7: two disks drop half of their page writes while an account is deleted, the active fails, and `user restore` brings the account back | b504d66 | 34,718 requests, no violation. All nine `user restore`s gave the same bytes and flags |
+| 97 runs of the suite, chosen by promise, on tmpfs. A time limit cut off eight more | b504d66 | One failed: `test_fixtures.Interrupted`, since 633bdd2's configs no longer start on tmpfs (53). It passed on the real disk, on c9bbe5a |
+| Two soaks of a minute on ext4, seeds 10810201 and 2 | c9bbe5a | 51 faults, 85,938 requests, no violation. The longest outage was 16.7 s, and 1.3 s with one faulty node |
+| Features, seed 1081008 | c9bbe5a | 45,115 requests, no violation |
+| 91 runs of the suite | c9bbe5a | None failed. Eleven had checked load, with 134,888 requests. Mail flowed 0.22 s at most after five kills |
+
+In all, 879,646 requests. Among them were four upgrades from the real 633bdd2 under load, 40 restores that each fitted the record, and 727 redirects. Of those, at least 238 met a failing relay, and all arrived.
+
+Two of the new tests were made to fail. With the moments of the restores misdated by 3 s, the checker reported mail that should not be there. With `coordinator vouch` said to the replaced
+copies, the database ended waiting, and the test failed on that. The tests of deletions and redirects were not seen to fail, and nothing proves that a given crash met the zeroing half way.
+The features excuse every node during a fault, so that a busy machine cannot fail them. So they say nothing of 22.
+
+| Verdict | Promises |
+|---|---|
+| Holds in the records of the load | 1, 2, 4, 5, 11 to 15, 18 to 21, 23, 24, 27, 31, 32, 34, 35, 38, 46 to 48, 50, 51, 66, 68, 90, 97, 102, 108 |
+| Holds in the suite | 7, 25, 29, 30, 52, 54, 57 to 60, 64, 67, 69, 72, 74, 76, 82, 83, 88, 91, 92, 94, 104 to 107, 111, 112 |
+| Holds in the part that was run | 10, 16, 33, 42, 44, 45, 53, 75, 80, 84, 86, 87, 93 |
+| **Broken**, known | 3, 6, 8, 17, 22, 26, 28, 36, 37, 39, 49, 55, 61, 63, 65, 70, 71, 73, 77, 81, 95, 99, 103, 109 |
+| Not checked | 9, 40, 41, 43, 56, 62, 78, 79, 85, 89, 96, 98, 100, 101, 110 |
+
+No breach was seen. Those that count as broken are taken from the [known issues](../docs/known-issues.md):
+
+- 3, 6, 95: a page of an earlier release has no fingerprint at first. 109: a lost `layout` file lets 633bdd2 in. 103: a copy that rehearses the upgrade labels the archive.
+- 26: search misses JIS X 0213. 61: a lone active among three or four nodes, after a restart of etcd. 65: listing a full-sized archive stops uploads.
+- 8, 28, 39, 77, 81: times and memory, which were not measured here.
+- 17, 71, 73: an account that an earlier release added under a fast clock gets a lower, though different, UIDVALIDITY.
+- 22: a message for several accounts, behind a long change. 36: etcd fills amid a switchover.
+- 37, 63: a node's number is used again after an unseen restore, and a removed node gets a link to one that missed the removal.
+- 49: both files of `candor dev`'s coordinator lose a write. 55: an active whose clock stood still ends a cancelled move.
+- 70, 99: changes that an earlier release uploaded late, and copies that it forced on.
+
+**Fewer are broken than in check 5 partly by definition.** What [no design keeps](../docs/fault-model.md#what-no-design-keeps) now lies outside the promises. Check 5 counted such cases
+against 1, 4, 11, 23, 50, 51 and 90, among others. Their tests are still expected to fail.
+
+**Worded more narrowly than at 633bdd2:**
+
+| # | What changed |
+|--:|---|
+| 11, 28 | Among more than three nodes, a failover waits for a quorum of all nodes |
+| 50 | It now names its exception, which was listed apart: disks that leave no trace |
+| 42 | It now says that a node's own clock dates the mail that it takes |
+| 55, 61 | A move with only the active left needs a quorum of the nodes |
+| 57 | A moved copy that cannot be opened stays in place, with no alarm. It was set aside with one |
+| 65 to 68 | Nothing is archived before `archive begin`, nor after a restore of etcd until `archive claim`. Repair from the archive waits for that too |
+| 70 | `--at` is refused more than 10 s beyond the archive's last mark, and at more of the times that an earlier release archived |
+| 85, 110 | An app password gets "try again" while LDAP is down. It used to work |
+
+**Not checked**, beyond the verdicts: separate machines; an idle machine; any benchmark; XFS; an upgrade from 509fc70; an etcd of three members; forcing under load; the zeroing of expunged mail;
+the rest of the suite, the simulator, the model and the Rust tests; and every commit after c9bbe5a. Whether each test that the list names covers all of its promise was not examined.
