@@ -16,7 +16,7 @@ To add a check, add a row here, and a section with its verdicts at the end.
 | [3](#check-3) | 2027-01-06 | 150d936 | 52 | 40: 1, 4, 5, 8, 11, 17, 18, 22, 23, 25, 26, 27, 28, 32, 33, 36, 37, 38, 39, 46, 50, 51, 61, 63, 64, 65, 66, 67, 68, 70, 71, 72, 73, 74, 75, 76, 77, 81, 82, 90 | 1: 93 |
 | [4](#check-4) | 2027-01-06 | d6445b9 | 52 | 40: 1, 3, 4, 5, 6, 8, 11, 17, 19, 22, 23, 26, 27, 28, 32, 33, 36, 37, 38, 39, 42, 46, 50, 51, 55, 61, 63, 65, 66, 67, 70, 71, 72, 73, 74, 75, 77, 80, 81, 90 | 1: 93 |
 | [5](#check-5) | 2027-01-06 | 3c92256, 0c18721, 6059c2f, 3ad273a | 53 | 39: 1, 3, 4, 5, 6, 8, 11, 17, 22, 23, 26, 27, 28, 32, 33, 36, 37, 38, 39, 42, 46, 49, 50, 51, 55, 61, 63, 65, 66, 67, 70, 71, 72, 73, 74, 75, 77, 81, 90 | 1: 93 |
-| [6](#check-6) | 2027-01-08 | 1bdd257, b504d66, c9bbe5a | 73 | 24: 3, 6, 8, 17, 22, 26, 28, 36, 37, 39, 49, 55, 61, 63, 65, 70, 71, 73, 77, 81, 95, 99, 103, 109 | 15: 9, 40, 41, 43, 56, 62, 78, 79, 85, 89, 96, 98, 100, 101, 110 |
+| [6](#check-6) | 2027-01-08 | 1bdd257, b504d66, c9bbe5a, 24fb0f6 | 73 | 24: 3, 6, 8, 17, 22, 26, 28, 36, 37, 39, 49, 55, 61, 63, 65, 70, 71, 73, 77, 81, 95, 99, 103, 109 | 15: 9, 40, 41, 43, 56, 62, 78, 79, 85, 89, 96, 98, 100, 101, 110 |
 
 *Holds* means that what is named was run, and showed no breach. That is weak evidence: random runs found none of the known losses.
 *Known* marks a breach that was taken from a test that is expected to fail, or from a document, and not seen in this check.
@@ -329,8 +329,9 @@ All ran on the real disk, unless a row says otherwise.
 | Two soaks of a minute on ext4, seeds 10810201 and 2 | c9bbe5a | 51 faults, 85,938 requests, no violation. The longest outage was 16.7 s, and 1.3 s with one faulty node |
 | Features, seed 1081008 | c9bbe5a | 45,115 requests, no violation |
 | 91 runs of the suite | c9bbe5a | None failed. Eleven had checked load, with 134,888 requests. Mail flowed 0.22 s at most after five kills |
+| A soak of a minute, seed 10810301, and the features, seed 1081009 | 24fb0f6 | 38 faults in the soak, 69,285 requests in both, no violation |
 
-In all, 879,646 requests. Among them were four upgrades from the real 633bdd2 under load, 40 restores that each fitted the record, and 727 redirects. Of those, at least 238 met a failing relay, and all arrived.
+In all, 948,931 requests. Among them were five upgrades from the real 633bdd2 under load, 47 restores that each fitted the record, and 808 redirects. Of those, at least 299 met a failing relay, and all arrived.
 
 Two of the new tests were made to fail. With the moments of the restores misdated by 3 s, the checker reported mail that should not be there. With `coordinator vouch` said to the replaced
 copies, the database ended waiting, and the test failed on that. The tests of deletions and redirects were not seen to fail, and nothing proves that a given crash met the zeroing half way.
@@ -372,4 +373,4 @@ against 1, 4, 11, 23, 50, 51 and 90, among others. Their tests are still expecte
 | 85, 110 | An app password gets "try again" while LDAP is down. It used to work |
 
 **Not checked**, beyond the verdicts: separate machines; an idle machine; any benchmark; XFS; an upgrade from 509fc70; an etcd of three members; forcing under load; the zeroing of expunged mail;
-the rest of the suite, the simulator, the model and the Rust tests; and every commit after c9bbe5a. Whether each test that the list names covers all of its promise was not examined.
+the rest of the suite, the simulator, the model and the Rust tests; and every commit after 24fb0f6. Whether each test that the list names covers all of its promise was not examined.
