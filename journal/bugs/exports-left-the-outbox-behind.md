@@ -18,3 +18,7 @@ Queueing it again in `user restore` was the other idea. But the relay may have t
 **Left.** Such a message may have been sent after all, and is then one copy too many in INBOX.
 
 **Tests.** `test_outbox_exits`, and `test_a_repeat_is_marked_though_its_note_has_expired`.
+
+**The same for hidden mail.** `user restore` of a deleted account, and `database put-back`, exited with 0 without it. A restore now puts it in its folders, but for what a folder has anyway.
+`database put-back` counts it as deleted mail, since the database may have let it expire. Hiding it again would spare the user mail that was expunged on purpose at the source,
+but only a pass can hide, and the account may have been cut over. Tests: `test_hidden_mail_exits`.

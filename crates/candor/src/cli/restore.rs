@@ -199,6 +199,12 @@ pub async fn user(
             "put in INBOX, and did not redirect: {waited} from the outbox"
         ));
     }
+    if done.unhidden > 0 {
+        let hidden = count(done.unhidden, "message");
+        say(format_args!(
+            "put in their folders what a migration had hidden: {hidden}"
+        ));
+    }
     let messages = count(done.messages, "message");
     say(format_args!(
         "put back {messages} ({})",

@@ -6,6 +6,7 @@
 //! first stopped.
 
 mod fenced;
+mod hidden;
 mod outbox;
 mod reader;
 pub mod set_aside;
@@ -56,6 +57,8 @@ pub struct UserRestored {
     pub folders_left_out: Vec<(String, String)>,
     /// So many of the messages were only in the outbox. They are in INBOX, and are not redirected.
     pub unsent_redirects: u64,
+    /// So many of the messages were hidden. They are in the folders that they were taken out of.
+    pub unhidden: u64,
     pub messages: u64,
     pub bytes: u64,
 }
@@ -215,12 +218,12 @@ async fn restore(
             done.unsent_redirects += 1;
         }
     }
-    let present = now.scripts().await?;
+    let present_scripts = now.scripts().await?;
     for name in then
         .scripts()
         .await?
         .into_iter()
-        .filter(|it| !present.contains(it))
+        .filter(|it| !present_scripts.contains(it))
     {
         if !is_made_anew {
             done.scripts_left_out.push(name);
@@ -235,6 +238,14 @@ async fn restore(
         match service.change(&user, Change::EditScripts(put)).await? {
             Answer::Script(Ok(_)) => done.scripts_put_back.push(name),
             _ => done.scripts_left_out.push(name),
+        }
+    }
+    // Last, since no quota had counted it. An account that has lived on still has it, or let it expire.
+    if is_made_anew || !is_same_timeline {
+        for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+            gone.put_back(&service, &budget, &user, &mut then).await?;
+            (done.messages, done.bytes) = (done.messages + 1, done.bytes + gone.message.bytes);
+            done.unhidden += 1;
         }
     }
     Ok(done)

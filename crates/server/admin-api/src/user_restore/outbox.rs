@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use candor_mail::{Answer, Flags, FolderId, Query, QueuedRedirect, Uid};
 
 use super::outline;
-use super::reader::{Inventory, Message, Reader, unexpected};
+use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
 use crate::ApiError;
 
 /// Those that are now in no folder, and wait no longer. The relay may have taken some meanwhile.
@@ -22,7 +22,7 @@ pub(super) async fn find_gone(
         let message = Message {
             folder: FolderId(0),
             uid: Uid(0),
-            redirect: Some(queued.redirect.id),
+            unfiled: Some(Unfiled::Outbox(queued.redirect.id)),
             flags: Flags::default(),
             date: queued.date,
             bytes: queued.bytes,

@@ -6,8 +6,8 @@ use axum::body::Bytes;
 use candor_archive::Snapshot;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
+use candor_mail::{HiddenId, SendingId, Uid, UidSet, Unanswered};
 use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query, Request};
-use candor_mail::{SendingId, Uid, UidSet, Unanswered};
 use candor_store::Epoch;
 
 use super::set_aside::OpenCopy;
@@ -29,11 +29,17 @@ pub(super) enum Reader<'a> {
 pub(super) struct Message {
     pub folder: FolderId,
     pub uid: Uid,
-    /// If present, the message is in the outbox, and has no folder or UID.
-    pub redirect: Option<SendingId>,
+    /// If present, the message has no folder or UID.
+    pub unfiled: Option<Unfiled>,
     pub flags: Flags,
     pub date: InternalDate,
     pub bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Unfiled {
+    Outbox(SendingId),
+    Hidden(HiddenId),
 }
 
 pub(super) struct Inventory {
@@ -174,7 +180,7 @@ impl Reader<'_> {
                 let message = Message {
                     folder,
                     uid: found.uid,
-                    redirect: None,
+                    unfiled: None,
                     flags: found.flags,
                     date: found.date,
                     bytes: found.bytes,
@@ -213,8 +219,9 @@ impl Reader<'_> {
 
     /// Some bytes from `offset` on, which lies within the message.
     pub async fn piece(&mut self, message: &Message, offset: u64) -> Result<Vec<u8>, ApiError> {
-        let query = match message.redirect {
-            Some(id) => Query::OutboxContent { id, offset },
+        let query = match message.unfiled {
+            Some(Unfiled::Outbox(id)) => Query::OutboxContent { id, offset },
+            Some(Unfiled::Hidden(id)) => Query::HiddenContent { id, offset },
             None => Query::Content {
                 folder: message.folder,
                 uid: message.uid,

@@ -19,9 +19,9 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::fenced::Fenced;
-use super::outbox;
 use super::reader::{Inventory, Message, Reader, unexpected};
 use super::{ONE_AT_A_TIME, create_folder, find_again, find_gone, homes, is_in, put_back};
+use super::{hidden, outbox};
 use super::{those_with_mail_first, uses_of};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
@@ -155,7 +155,10 @@ async fn put_back_account(
         other => return Err(other.err().unwrap_or_else(unexpected)),
     };
     let old = then.inventory().await?;
-    if old.messages.is_empty() && outbox::list(&mut then).await?.is_empty() {
+    if old.messages.is_empty()
+        && outbox::list(&mut then).await?.is_empty()
+        && hidden::list(&mut then).await?.is_empty()
+    {
         return Ok(());
     }
     let refuse = |why: &str| {
@@ -223,6 +226,17 @@ async fn put_back_account(
             put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
         }
         (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
+    }
+    for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+        // It was deleted at the source, and the database may have let it expire.
+        if !order.with_deleted && !is_made_anew {
+            report.deleted += 1;
+            continue;
+        }
+        if !order.dry_run {
+            gone.put_back(&service, &budget, user, &mut then).await?;
+        }
+        (report.messages, report.bytes) = (report.messages + 1, report.bytes + gone.message.bytes);
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ fn inventory(name: &str, bytes: u64) -> Inventory {
         zone_minutes: 0,
     };
     let message = Message {
-        redirect: None,
+        unfiled: None,
         folder: id,
         uid,
         flags: Flags::default(),

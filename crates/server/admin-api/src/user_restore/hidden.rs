@@ -1,0 +1,109 @@
+//! The messages that were only hidden. They return to their folders, as with `user unhide`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_mail::{Address, Answer, Change, Flags, FolderId, Query, Refusal, Uid, Uses};
+use candor_protocol::intake::Budget;
+
+use super::fenced::Fenced;
+use super::outline;
+use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
+use crate::ApiError;
+
+pub(super) struct Hidden {
+    folder: String,
+    pub message: Message,
+}
+
+impl Hidden {
+    pub async fn put_back(
+        &self,
+        service: &Fenced,
+        budget: &Budget,
+        user: &Address,
+        then: &mut Reader<'_>,
+    ) -> Result<(), ApiError> {
+        let (name, uses) = (|| self.folder.clone(), Uses::NONE);
+        match service
+            .change(user, Change::CreateFolder { name: name(), uses })
+            .await
+        {
+            Err(Refusal::FolderExists) => {}
+            created => {
+                created?;
+                service
+                    .change(user, Change::Subscribe { name: name() })
+                    .await?;
+            }
+        }
+        Ok(super::put_back(service, budget, (user, &self.folder), then, &self.message).await??)
+    }
+}
+
+/// Those that were in no folder, and are now neither in one nor hidden. Of equal ones it gives the
+/// last that was hidden, which has the latest folder and flags.
+pub(super) async fn find_gone(
+    (then, old): (&mut Reader<'_>, &Inventory),
+    (now, present): (&mut Reader<'_>, &Inventory),
+) -> Result<Vec<Hidden>, ApiError> {
+    let hidden = list(then).await?;
+    if hidden.is_empty() {
+        return Ok(hidden);
+    }
+    let still_hidden = list(now).await?;
+    let (mut alike_then, mut alike_now) =
+        (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for message in old.messages.values() {
+        alike_then
+            .entry(outline(message))
+            .or_default()
+            .push(message);
+    }
+    for message in (present.messages.values()).chain(still_hidden.iter().map(|it| &it.message)) {
+        alike_now.entry(outline(message)).or_default().push(message);
+    }
+    let (mut known, mut gone) = (BTreeSet::new(), Vec::new());
+    for candidate in hidden.into_iter().rev() {
+        let key = outline(&candidate.message);
+        for alike in alike_then.remove(&key).unwrap_or_default() {
+            known.insert((key, then.digest(alike).await?));
+        }
+        for alike in alike_now.remove(&key).unwrap_or_default() {
+            known.insert((key, now.digest(alike).await?));
+        }
+        if known.insert((key, then.digest(&candidate.message).await?)) {
+            gone.push(candidate);
+        }
+    }
+    gone.reverse();
+    Ok(gone)
+}
+
+pub(super) async fn list(reader: &mut Reader<'_>) -> Result<Vec<Hidden>, ApiError> {
+    let (mut all, mut after) = (Vec::new(), None);
+    loop {
+        let Answer::Hidden(more) = reader.ask(Query::Hidden { after }).await? else {
+            return Err(unexpected());
+        };
+        after = more.last().map(|it| it.id);
+        if after.is_none() {
+            return Ok(all);
+        }
+        for mut found in more {
+            // Otherwise the next EXPUNGE would destroy it.
+            found.flags.system &= !Flags::DELETED;
+            let message = Message {
+                folder: FolderId(0),
+                uid: Uid(0),
+                unfiled: Some(Unfiled::Hidden(found.id)),
+                flags: found.flags,
+                date: found.date,
+                bytes: found.bytes,
+            };
+            all.push(Hidden {
+                folder: found.folder,
+                message,
+            });
+        }
+    }
+}
