@@ -37,14 +37,14 @@ pub struct UidList {
     pub uid_next: Uid,
     /// By a file's name up to its colon. No two have the same UID.
     pub uids: HashMap<String, Uid>,
+    /// A last line without its end. It may still be being written, so it counts only if it names a file.
+    pub(super) unfinished: Option<(String, Uid)>,
 }
 
 impl UidList {
     pub fn parse(text: &str) -> Result<Self, String> {
-        // A last line without its end is still being written.
-        let mut lines = text
-            .split_inclusive('\n')
-            .filter_map(|it| it.strip_suffix('\n'));
+        let (whole, rest) = text.rsplit_once('\n').unwrap_or_default();
+        let mut lines = whole.split('\n');
         let header = Vec::from_iter(lines.next().unwrap_or_default().split(' '));
         let field = |letter| header.iter().find_map(|it| it.strip_prefix(letter));
         let (validity, uid_next) = match header[..] {
@@ -55,24 +55,45 @@ impl UidList {
         let number = |text: Option<&str>| text?.parse::<u32>().ok().filter(|&it| it > 0);
         let (validity, uid_next) = (number(validity).zip(number(uid_next)))
             .ok_or("its first line is not that of version 1 or 3")?;
-        let (mut uids, mut last) = (HashMap::new(), 0);
-        for (line, place) in lines.zip(2u64..) {
+        let entry = |line: &str, last: u32| {
             let (uid, name) = match header[0] {
                 "1" => line.split_once(' ').unzip(),
                 _ => (line.split(' ').next(), line.split_once(" :").map(|it| it.1)),
             };
             let uid = number(uid).filter(|&uid| uid > last && uid < u32::MAX);
-            let (uid, name) = uid.zip(name).ok_or_else(|| {
+            Some((base_name(name?).to_owned(), Uid(uid?)))
+        };
+        let (mut uids, mut last) = (HashMap::new(), 0);
+        for (line, place) in lines.zip(2u64..) {
+            let (base, uid) = entry(line, last).ok_or_else(|| {
                 format!("line {place} is not a UID, higher than the last, and a name")
             })?;
-            last = uid;
-            uids.insert(base_name(name).to_owned(), Uid(uid));
+            last = uid.0;
+            uids.insert(base, uid);
         }
         Ok(Self {
             validity: UidValidity(validity),
             uid_next: Uid(uid_next.max(last + 1)),
             uids,
+            unfinished: entry(rest, last),
         })
+    }
+
+    /// Settles the lines that only the folder's files can explain: one without its end, and those
+    /// with spaces after the name, which may also be part of it.
+    pub(super) fn fit_to_files(&mut self, is_file: impl Fn(&str) -> bool) {
+        let names_a_file = |it: &(String, Uid)| is_file(&it.0) || is_file(it.0.trim_ascii_end());
+        if let Some((base, uid)) = self.unfinished.take().filter(names_a_file) {
+            self.uid_next = self.uid_next.max(Uid(uid.0 + 1));
+            self.uids.insert(base, uid);
+        }
+        let is_padded =
+            |base: &String, _: &mut Uid| !is_file(base) && is_file(base.trim_ascii_end());
+        let mut padded = Vec::from_iter(self.uids.extract_if(is_padded));
+        padded.sort_by_key(|it| std::cmp::Reverse(it.1));
+        for (base, uid) in padded {
+            self.uids.entry(base.trim_ascii_end().into()).or_insert(uid);
+        }
     }
 }
 

@@ -197,8 +197,10 @@ impl Folder {
                 validity: UNOPENED_VALIDITY,
                 uid_next: Uid(1),
                 uids: HashMap::new(),
+                unfinished: None,
             }
         });
+        list.fit_to_files(|base| found.contains_key(base));
         // One that got its UID during the scan may have been missed, so the listing ends before it.
         let missed = (list.uids.iter())
             .filter(|&(base, &uid)| uid >= first_late && !found.contains_key(base));

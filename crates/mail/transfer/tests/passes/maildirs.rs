@@ -383,3 +383,18 @@ async fn an_export_shortens_names_that_no_directory_can_have_and_says_so() {
     let shortened = survey.folders.iter().filter(|it| it.name.starts_with('я'));
     assert_eq!(shortened.count(), 2);
 }
+
+#[tokio::test]
+async fn a_file_keeps_its_uid_though_its_line_has_no_end_or_spaces_after_the_name() {
+    for end in ["\n", "", "  \n", " \t"] {
+        let (maildir, target) = (Maildir::new(), Store::new());
+        maildir.deliver("5.b ", 5, b"its name ends in a space");
+        maildir.deliver("6.c", 6, b"c");
+        let list = format!("3 V7 N2\n3 :5.b \n8 :1.a{end}");
+        maildir.put("dovecot-uidlist", list.as_bytes());
+        pass(&mut maildir.source(), &target).await.unwrap();
+        let inbox = target.listings().await.remove(0).1.messages;
+        let found = Vec::from_iter(inbox.iter().map(|it| (it.uid.0, it.bytes)));
+        assert_eq!(found, [(3, 24), (8, 5), (9, 1)], "{end:?}");
+    }
+}
