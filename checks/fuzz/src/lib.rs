@@ -37,6 +37,6 @@ list! {
     link host_frame calls coordinator admission replica
     keeper sasl ldap token
     sieve sieve_session
-    page tree_pages mail_pages log segment map root archive
+    page tree_pages mail_pages mail_records log segment map root archive
     source maildir
 }

@@ -62,7 +62,7 @@ static PAGES: LazyLock<Pages> = LazyLock::new(|| {
 type Record = (Tree, Vec<u8>, Vec<u8>);
 
 /// The first few records of each kind, in every page that is the root of a tree.
-static RECORDS: LazyLock<Vec<Record>> = LazyLock::new(|| {
+pub(super) static RECORDS: LazyLock<Vec<Record>> = LazyLock::new(|| {
     let (mut pages, mut records) = (PAGES.clone(), Vec::<Record>::new());
     for tree in PAGES.payloads.keys().copied().map(Tree::at) {
         let mut cursor = tree.forward(KeyRange::all());

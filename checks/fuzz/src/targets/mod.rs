@@ -10,6 +10,7 @@ pub mod link;
 pub mod lmtp;
 pub mod log;
 pub mod mail_pages;
+pub mod mail_records;
 pub mod maildir;
 pub mod map;
 pub mod mime_scan;

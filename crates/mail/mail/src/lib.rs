@@ -31,6 +31,8 @@ pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
 pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
+#[cfg(feature = "testing")]
+pub use schema::fuzzing::read_as_every_record;
 pub use schema::level::LEVEL;
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

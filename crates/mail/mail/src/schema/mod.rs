@@ -5,6 +5,8 @@
 //! the `graveyard` of deleted accounts, and the `ledger` of lost pages. Each account's mail is in a
 //! tree of its own, which is laid out in `keys`.
 
+#[cfg(feature = "testing")]
+pub(crate) mod fuzzing;
 pub(crate) mod keys;
 pub(crate) mod level;
 mod mailbox;
