@@ -31,3 +31,7 @@ it doubles each write, and restoring it has no bound.
 **Missed.** Exports and restores [left the outbox behind](bugs/exports-left-the-outbox-behind.md).
 
 **Tests.** `test_outbox`, and `outbox` among `mail`'s tests and its quarantine's.
+
+**Two later mends.**
+- Rebuilding the schedule passed over a quarantined mailbox for good, so its redirects were never tried. Waiting for it would hold up all others, so its address is noted, and it is looked through once the quarantine ends.
+- A try that was put off withdrew the note, though a second try had begun meanwhile. If the relay took that one without an answer, the third went unmarked. A note that was begun twice now stays in doubt.

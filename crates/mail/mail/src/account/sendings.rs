@@ -39,19 +39,19 @@ impl Mailbox<'_> {
                 let until_unix_seconds = unix_seconds.saturating_add(kept_seconds);
                 let age_seconds = until_unix_seconds.saturating_sub(note.until_unix_seconds);
                 let is_taken_over = note.cause.is_some() && age_seconds >= UNDER_WAY_SECONDS;
-                if is_taken_over {
-                    let note = Note {
-                        until_unix_seconds,
-                        cause: Some(cause),
-                    };
-                    records::put(pages, tree, &key, &note)?;
+                if !is_taken_over && note.cause != Some(cause) {
+                    return Ok(Answer::Sending(Sending::Needless));
                 }
-                return Ok(Answer::Sending(
-                    match is_taken_over || note.cause == Some(cause) {
-                        true => Sending::InDoubt,
-                        false => Sending::Needless,
+                let note = Note {
+                    until_unix_seconds: match is_taken_over {
+                        true => until_unix_seconds,
+                        false => note.until_unix_seconds,
                     },
-                ));
+                    cause: Some(cause),
+                    is_repeated: true,
+                };
+                records::put(pages, tree, &key, &note)?;
+                return Ok(Answer::Sending(Sending::InDoubt));
             }
             (
                 SendingStep::Begin {
@@ -64,6 +64,7 @@ impl Mailbox<'_> {
                 let note = Note {
                     until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
                     cause: Some(cause),
+                    is_repeated: false,
                 };
                 return add(pages, tree, id, &note, unix_seconds);
             }
@@ -76,7 +77,7 @@ impl Mailbox<'_> {
                     ..note
                 },
             )?,
-            (SendingStep::Withdraw, Some(Note { cause: Some(_), .. })) => {
+            (SendingStep::Withdraw, Some(note)) if note.cause.is_some() && !note.is_repeated => {
                 records::delete(pages, tree, &key)?
             }
             (SendingStep::Finish | SendingStep::Withdraw, _) => {}

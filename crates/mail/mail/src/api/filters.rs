@@ -71,7 +71,7 @@ pub enum SendingStep {
     },
     /// `Done`. The relay has taken it.
     Finish,
-    /// `Done`. The relay has certainly not taken it.
+    /// `Done`. The relay has certainly not taken it at this try. If another has begun, it stays in doubt.
     Withdraw,
 }
 

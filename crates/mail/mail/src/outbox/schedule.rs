@@ -7,6 +7,7 @@
 //! key                                        value
 //! 21, unix seconds u64, sending id, address  (empty)
 //! 22                                         the last address that has been looked through, if any
+//! 22, address                                (empty) an account that was passed over, in quarantine
 //! ```
 
 use std::ops::Bound;
@@ -38,6 +39,10 @@ fn key(due: &DueRedirect) -> Vec<u8> {
     .concat()
 }
 
+fn passed_over_key(address: &Address) -> Vec<u8> {
+    [REBUILT_TO, address.as_str().as_bytes()].concat()
+}
+
 fn parse(key: &[u8]) -> Result<DueRedirect> {
     let parts = || {
         let (time, rest) = key.get(1..)?.split_first_chunk()?;
@@ -66,7 +71,9 @@ pub(crate) fn remove(pages: &mut dyn WritePages, due: &DueRedirect) -> Result<()
 
 /// Or it will, once it has been rebuilt.
 pub(crate) fn has(pages: &mut dyn ReadPages, due: &DueRedirect) -> Result<bool> {
-    Ok(TREE.get(pages, &key(due))?.is_some() || TREE.get(pages, REBUILT_TO)?.is_some())
+    Ok(TREE.get(pages, &key(due))?.is_some()
+        || TREE.get(pages, REBUILT_TO)?.is_some()
+        || TREE.get(pages, &passed_over_key(&due.account))?.is_some())
 }
 
 pub(crate) fn list(
@@ -95,47 +102,99 @@ pub(crate) fn begin_rebuilding(pages: &mut dyn WritePages) -> Result<()> {
     Ok(TREE.put(pages, REBUILT_TO, &[])?)
 }
 
-/// At a damaged page it rests until the next call. A tree whose root `is_fenced` is passed over.
+/// At a damaged page it rests until the next call. A tree whose root `is_fenced` is passed over,
+/// until it no longer is.
 pub(crate) fn rebuild(
     pages: &mut dyn WritePages,
     is_fenced: &dyn Fn(PageId) -> bool,
 ) -> Result<Progress> {
-    let Some((found, last)) = unless_damaged(look_further(pages, is_fenced))?.flatten() else {
+    let Some(step) = unless_damaged(look_further(pages, is_fenced))?.flatten() else {
         return Ok(Progress::Done);
     };
-    found.iter().try_for_each(|due| add(pages, due))?;
-    match last {
-        Some(address) => TREE.put(pages, REBUILT_TO, address.as_str().as_bytes())?,
-        None => _ = TREE.delete(pages, REBUILT_TO)?,
+    step.found.iter().try_for_each(|due| add(pages, due))?;
+    for address in &step.passed_over {
+        TREE.put(pages, &passed_over_key(address), &[])?;
+    }
+    match step.end {
+        End::After(address) => TREE.put(pages, REBUILT_TO, address.as_str().as_bytes())?,
+        End::OfAccounts => _ = TREE.delete(pages, REBUILT_TO)?,
+        End::CaughtUp(address) => _ = TREE.delete(pages, &passed_over_key(&address))?,
     }
     Ok(Progress::More)
 }
 
-/// The next few accounts' entries, and the last of those accounts. `None` if nothing is being rebuilt.
+/// One step of the rebuilding.
+struct Step {
+    found: Vec<DueRedirect>,
+    passed_over: Vec<Address>,
+    end: End,
+}
+
+enum End {
+    After(Address),
+    OfAccounts,
+    /// With an account that had been passed over.
+    CaughtUp(Address),
+}
+
+/// Looks through the next few accounts. `None` if there is none to look through now.
 fn look_further(
     pages: &mut dyn ReadPages,
     is_fenced: &dyn Fn(PageId) -> bool,
-) -> Result<Option<(Vec<DueRedirect>, Option<Address>)>> {
+) -> Result<Option<Step>> {
     let Some(after) = TREE.get(pages, REBUILT_TO)?.map(parse_address) else {
-        return Ok(None);
+        return look_again(pages, is_fenced);
     };
-    let (mut found, mut last) = (Vec::new(), None);
+    let mut step = Step {
+        found: Vec::new(),
+        passed_over: Vec::new(),
+        end: End::OfAccounts,
+    };
     for address in directory::list(pages, after.as_ref())?
         .into_iter()
         .take(ACCOUNTS_PER_STEP)
     {
-        let root = directory::require(pages, &address)?.root;
-        if let Some(root) = root.filter(|&it| !is_fenced(it)) {
-            found.extend(
-                super::all(pages, Tree::at(root))?
-                    .iter()
-                    .map(|it| it.due(&address)),
-            );
+        match entries_of(pages, &address, is_fenced)? {
+            Some(found) => step.found = found,
+            None => step.passed_over.push(address.clone()),
         }
-        last = Some(address);
-        if !found.is_empty() {
+        step.end = End::After(address);
+        if !step.found.is_empty() {
             break;
         }
     }
-    Ok(Some((found, last)))
+    Ok(Some(step))
+}
+
+/// Looks through the first account that was passed over and has left quarantine.
+fn look_again(
+    pages: &mut dyn ReadPages,
+    is_fenced: &dyn Fn(PageId) -> bool,
+) -> Result<Option<Step>> {
+    for key in records::keys(pages, TREE, KeyRange::prefix(REBUILT_TO), usize::MAX)? {
+        let address = (key.strip_prefix(REBUILT_TO).and_then(parse_address))
+            .ok_or_else(|| Stop::broken("an address in the redirects' schedule is malformed"))?;
+        if let Some(found) = unless_damaged(entries_of(pages, &address, is_fenced))?.flatten() {
+            return Ok(Some(Step {
+                found,
+                passed_over: Vec::new(),
+                end: End::CaughtUp(address),
+            }));
+        }
+    }
+    Ok(None)
+}
+
+/// `None` if its tree is fenced.
+fn entries_of(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    is_fenced: &dyn Fn(PageId) -> bool,
+) -> Result<Option<Vec<DueRedirect>>> {
+    let queued = match directory::find(pages, address)?.and_then(|it| it.root) {
+        Some(root) if is_fenced(root) => return Ok(None),
+        Some(root) => super::all(pages, Tree::at(root))?,
+        None => Vec::new(),
+    };
+    Ok(Some(queued.iter().map(|it| it.due(address)).collect()))
 }

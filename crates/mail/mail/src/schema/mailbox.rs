@@ -124,6 +124,8 @@ record! {
         1 => until_unix_seconds: u64,
         /// Absent once it has been sent.
         2 => cause: Option<[u8; 16]>,
+        /// Begun more than once, so that no one try can say that it was not sent.
+        3 => is_repeated: bool,
     }
 
     /// What an account remembers of transfers, beyond the life of any folder.

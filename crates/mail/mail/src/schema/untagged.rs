@@ -238,7 +238,7 @@ layouts! {
         blocks: from.blocks()?,
     };
     Scripts = |from| Self { names: from.take()?, active: from.take()? };
-    Note = |from| Self { until_unix_seconds: from.take()?, cause: from.take()? };
+    Note = |from| Self { until_unix_seconds: from.take()?, cause: from.take()?, is_repeated: false };
     Past = |from| Self {
         is_cut_over: from.take()?,
         spent: from.spent()?,

@@ -87,3 +87,23 @@ fn a_sending_that_was_left_in_doubt_passes_to_one_later_message() {
     note(SendingStep::Finish);
     assert_eq!(begin(99), Answer::Sending(Sending::Needless));
 }
+
+#[test]
+fn a_try_that_is_put_off_withdraws_no_doubt_about_one_that_overlaps_it() {
+    let ask = with_ann();
+    let note = |step| {
+        let id = SendingId([0; 16]);
+        ask(Operation::Change(Change::NoteSending { id, step }))
+    };
+    let begin = SendingStep::Begin {
+        cause: [0; 16],
+        unix_seconds: 0,
+        kept_seconds: 86_400,
+    };
+    note(begin);
+    note(SendingStep::Withdraw);
+    assert_eq!(note(begin), Answer::Sending(Sending::New));
+    assert_eq!(note(begin), Answer::Sending(Sending::InDoubt));
+    note(SendingStep::Withdraw);
+    assert_eq!(note(begin), Answer::Sending(Sending::InDoubt));
+}

@@ -68,3 +68,27 @@ fn a_database_without_redirects_asks_for_nothing() {
     trio.run_for(SECOND);
     assert_eq!(trio.active().next_redirect_unix_seconds(), None);
 }
+
+#[test]
+fn a_mailbox_that_is_quarantined_while_the_schedule_is_made_anew_joins_it_later() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
+    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
+    trio.restart();
+    trio.lose(&[trio.body_page(b'q')]);
+    trio.scrub_until_named(1);
+    trio.run_for(600 * SECOND);
+    trio.restart();
+    trio.lose(&[crate::account::graveyard::TREE.root()]);
+    trio.scrub_until_named(2);
+    trio.run_for(600 * SECOND);
+    assert_eq!(trio.quarantined(), [ANN]);
+    let id = redirect(1).id;
+    trio.change(ANN, Change::GiveUpRedirect { id }).unwrap();
+    trio.run_for(10 * SECOND);
+    let Ok(Answer::DueRedirects(due)) = trio.ask(ANN, due_by(2000)) else {
+        panic!("there is no schedule");
+    };
+    assert_eq!(Vec::from_iter(due.iter().map(|it| it.id)), [redirect(2).id]);
+    assert_eq!(trio.active().next_redirect_unix_seconds(), Some(1005));
+}
