@@ -129,6 +129,11 @@ fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
         (&[note, note, by_postfix], true),
     ] {
         let outcome = run(r#"redirect "a@c";"#, "", &(fields.concat() + LETTER));
+        assert_eq!(
+            outcome.as_ref().unwrap().redirects.is_empty(),
+            is_loop,
+            "{fields:?}"
+        );
         assert_eq!(is_only_kept(outcome), is_loop, "{fields:?}");
     }
 }
@@ -144,6 +149,11 @@ fn mail_is_not_redirected_to_where_the_mail_server_would_bounce_it() {
         ("", "bob@a.test", true),
     ] {
         let outcome = run(&format!("redirect {to:?};"), "", &[note, &earlier].concat());
+        assert_eq!(
+            outcome.as_ref().unwrap().redirects == [to],
+            is_sent,
+            "{note}{to}"
+        );
         assert_eq!(!is_only_kept(outcome), is_sent, "{note}{to}");
     }
 }

@@ -185,6 +185,15 @@ mod tests {
     }
 
     #[test]
+    fn a_nodes_own_clock_wins_a_tie() {
+        let mut readings = Readings::new(COARSE);
+        for (node, time) in [(1, 5010), (2, 5020)] {
+            readings.note(NodeId(node), Instant::now(), Duration::ZERO, UnixMs(time));
+        }
+        assert_eq!(readings.agreed(UnixMs(5000)), Some(UnixMs(5000)));
+    }
+
+    #[test]
     fn clocks_that_are_seconds_apart_agree_only_coarsely() {
         assert_eq!(agreed_hour(FINE, 0, &[20_000, 40_000]), None);
         assert_eq!(agreed_hour(COARSE, 0, &[20_000, 40_000]), Some(0));
