@@ -194,7 +194,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `…_if_its_image_of_a_lost_page_was_given_up` take the first seed in which the dead copy has kept the page's log, not seed 0 | They demand that the page comes back from that log, which the set-up kept only by luck: at 633bdd2 one or both failed on 4 of 8 other seeds. In 20 runs they failed exactly when no segment held the record. The choice is made before the steps under test, which are the same |
 | `two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move` is now `…_wait_beside_…`, and scripted | It was one random seed that was expected to fail, and any change in the size of a record gave it another schedule. The wait is right, and is in the fault model, so the test now demands it |
 | Checked by another: the first row is as strict. The scripted wait had dropped the demand for the reason `NewFolders`, so any stall passed | That demand is back |
-| `test_block_devices` and `test_restarts.Switchover.test_it_passes_over_a_disk_that_has_lied` delete `disk-lies` | Both relied on the bug that a restart cleared a liar's name. The same assertions |
+| `test_block_devices` and `test_restarts.Switchover.test_it_passes_over_a_disk_that_has_lied` delete `disk-lies` | Both relied on the bug that a restart cleared a liar's name. Checked by another: as strict |
 | `test_storms.FewLies` has a restart at its end | Checked by another: stricter |
 | Tests that start nodes from `candor init` pass `--allow-unconfirmed-reads` and `--allow-cleartext-etcd` | Both are now refused without consent. No assertion changed |
 | Expected failures whose bugs are fixed are unmarked: in the store's `set_aside` and `stray_roots`, mail's validities, the archive, MIME, Sieve, admission and the simulator's forcings | The same steps and verdicts, or more |
@@ -211,10 +211,12 @@ These four mends were made by the one who checked. A third person has since chec
 | `only_the_times_that_a_wrong_clock_makes_doubtful_are_refused` marks the archive complete. `a_search_that_meets_too_many_changes_proves_no_loss` has a gap in the log. `StalePages` and two tests of lost pages first wait until no log is kept for the archive | Each set-up relied on a bug. Checked by another: as strict |
 | `what_an_earlier_release_uploaded_after_a_restart_is_not_misdated` has the election that a restart brings | Checked by another: it **covers less** than the expected failure did. The rest is a known issue |
 | `test_the_last_mail_of_an_active_that_dies_without_etcd_is_restored` (new) pauses the active, and kills it once a passive has the record | It failed once in its set-up. The same assertion. Not checked by another |
-| `test_a_restore_waits_out_seconds_of_slow_down` (new) begins its 503s at `/db1/`, not at `db1` | Those letters occur in signatures, and opening an archive fails fast on purpose |
+| `test_a_restore_waits_out_seconds_of_slow_down` (new) begins its 503s at `/db1/`, not at `db1` | Those letters occur in signatures, and opening an archive fails fast on purpose. Checked by another: as strict |
 | Four tests of UIDVALIDITY, and the simulator's judge of it, follow the stamped counter | Checked by another: as strict, for the new rule |
 | `a_name_that_is_no_longer_listed_still_bars_lower_values` went with its list. The test of a listing's old bytes only reads them. That of receipts counts the level's record | `no_name_falls_after_more_of_them_than_are_remembered` covers the floor. Not checked by another |
 | The tests of a put-off redirect and of a wrong clock moved to `test_outbox`, and expect `250`. That of the drop after four hours is deleted | Checked by another: as strict. The replacement had no relay that stays down, so that was added |
 | Two tests of a purged source became `a_purge_of_any_size_…_is_put_back`. `keywords_that_a_maildir_cannot_name_are_migrated` is deleted | Checked by another: stricter on the bytes, but the mail need no longer stay visible. No code could pass the deleted one |
 | `test_a_token_that_a_removed_node_had_fetched_for_another_opens_nothing` is replaced by a test that no token is given. A refusal in `test_tokens` is 403, not 409 | The old set-up needed the bug |
+| Sieve's tests of loops demand no redirect and a kept message, not an error | Checked by another: two had become weaker, since cases that must be sent passed on an error too. Both are tightened |
+| The tests of outvoted clocks moved to `host::clock`. MIME's stored form differs in its version byte | Checked by another: one compared only hours, so a test with an exact value was added. The others are as strict |
 | Three LDAP tests demand "try again" for an app password in an outage. One waits until slapd has stopped | Checked by another: stricter |
