@@ -15,6 +15,7 @@ use super::Path;
 use super::moves::first_placement;
 use super::process::Local;
 use super::read_errors::Burst;
+use super::sources::Log;
 use super::swarm::micros;
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
@@ -26,6 +27,7 @@ pub(super) struct Device {
     pub folder: DataFolderId,
     /// What the disk held at some earlier time.
     pub backup: MemoryDisk,
+    backed_up_log: Log,
     /// As the node has saved it, and as it was in that backup.
     pub placement: Placement,
     backed_up_placement: Placement,
@@ -47,6 +49,7 @@ impl Device {
             disk: faulty(MemoryDisk::new(), random),
             folder: DataFolderId(0),
             backup: MemoryDisk::new(),
+            backed_up_log: Log::default(),
             placement: first_placement(),
             backed_up_placement: first_placement(),
             memory: NodeMemory::default(),
@@ -216,6 +219,7 @@ impl Cluster {
     pub fn back_up_disk(&mut self, node: NodeId) {
         let device = &mut self.nodes[node].device;
         device.backup = device.disk.inner().clone();
+        device.backed_up_log = self.sources.log_of(node);
         device.backed_up_placement = device.placement.clone();
         device.backed_up_memory = device.memory.clone();
     }
@@ -227,14 +231,17 @@ impl Cluster {
         let device = &mut self.nodes[node].device;
         device.placement = device.backed_up_placement.clone();
         device.memory = device.backed_up_memory.clone();
+        (self.sources).note_other_disk(node, device.backed_up_log.clone());
     }
 
     /// The same, but the present contents become the backup.
     pub fn exchange_disk_with_backup(&mut self, node: NodeId) {
         self.kill(node);
         let present = self.nodes[node].device.disk.inner().clone();
+        let log = self.sources.log_of(node);
         self.roll_back_disk(node);
-        self.nodes[node].device.backup = present;
+        let device = &mut self.nodes[node].device;
+        (device.backup, device.backed_up_log) = (present, log);
     }
 
     /// Kills the node, and empties its disk.
@@ -256,5 +263,6 @@ impl Cluster {
         let disk = &mut self.nodes[node].device.disk;
         self.totals.add_ledger(disk.ledger());
         *disk = faulty(contents, &mut self.random);
+        self.sources.note_other_disk(node, Log::default());
     }
 }

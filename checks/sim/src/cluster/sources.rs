@@ -25,7 +25,7 @@ struct Entry {
 
 /// The log on one disk.
 #[derive(Clone, Default)]
-struct Log {
+pub(super) struct Log {
     /// The records in the ring, and the point after the last.
     ring: VecDeque<Entry>,
     end: Option<LogPoint>,
@@ -129,10 +129,20 @@ impl Sources {
         std::mem::swap(&mut ours.log, &mut ours.spare_log);
     }
 
+    /// For a backup of the node's disk.
+    pub fn log_of(&self, node: NodeId) -> Log {
+        self.0[node].log.clone()
+    }
+
+    /// The node's disk has other contents now, with that log.
+    pub fn note_other_disk(&mut self, node: NodeId, log: Log) {
+        self.0[node].log = log;
+    }
+
     /// The node has deleted its copy.
     pub fn forget(&mut self, node: NodeId) {
         let ours = &mut self.0[node];
-        (ours.log, ours.seen_by_this_copy, ours.came_without) = Default::default();
+        (ours.seen_by_this_copy, ours.came_without) = Default::default();
     }
 
     pub fn has_seen_right(&self, node: NodeId, page: PageId, version: Position) -> bool {
