@@ -50,7 +50,7 @@ pub(super) struct Liars {
     /// Keepers that fell so far behind that they may never have been given those writes.
     seeded_keepers: BTreeSet<NodeId>,
     /// The pages that were made to rot on every disk.
-    rotted: BTreeSet<PageId>,
+    pub rotted: BTreeSet<PageId>,
 }
 
 impl Liars {
