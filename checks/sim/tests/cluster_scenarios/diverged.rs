@@ -233,7 +233,7 @@ fn a_diverged_copy_is_replaced_though_the_only_passive_has_died_under_load() {
     }
 }
 
-// Known issue, expected to fail: it gets a minute to supply the page, and the searches allow 30 s.
+// Known issue, expected to fail: it gets a minute to supply the page.
 #[test]
 #[should_panic(expected = "the diverged copy stays")]
 fn a_diverged_copy_is_replaced_within_30_s_though_no_copy_has_a_page() {
