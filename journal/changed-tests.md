@@ -194,7 +194,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `…_if_its_image_of_a_lost_page_was_given_up` take the first seed in which the dead copy has kept the page's log, not seed 0 | They demand that the page comes back from that log, which the set-up kept only by luck: at 633bdd2 one or both failed on 4 of 8 other seeds. In 20 runs they failed exactly when no segment held the record. The choice is made before the steps under test, which are the same |
 | `two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move` is now `…_wait_beside_…`, and scripted | It was one random seed that was expected to fail, and any change in the size of a record gave it another schedule. The wait is right, and is in the fault model, so the test now demands it |
 | Checked by another: the first row is as strict. The scripted wait had dropped the demand for the reason `NewFolders`, so any stall passed | That demand is back |
-| `test_block_devices` and `test_restarts.Switchover.test_it_passes_over_a_disk_that_has_lied` delete `disk-lies` | Both relied on the bug that a restart cleared a liar's name. Checked by another: as strict |
+| `MountedCase.start_nodes` (so `test_block_devices`, `test_power` and `test_outside_lies`) and `test_restarts.Switchover.test_it_passes_over_a_disk_that_has_lied` delete `disk-lies` | They relied on the bug that a restart cleared a liar's name, and now get just that. No assertion changed. Another checked the deletion while it was in one test, before it moved to `start_nodes` |
 | `test_storms.FewLies` has a restart at its end | Checked by another: stricter |
 | Tests that start nodes from `candor init` pass `--allow-unconfirmed-reads` and `--allow-cleartext-etcd` | Both are now refused without consent. No assertion changed |
 | Expected failures whose bugs are fixed are unmarked: in the store's `set_aside` and `stray_roots`, mail's validities, the archive, MIME, Sieve, admission and the simulator's forcings | The same steps and verdicts, or more |
@@ -220,3 +220,5 @@ These four mends were made by the one who checked. A third person has since chec
 | Sieve's tests of loops demand no redirect and a kept message, not an error | Checked by another: two had become weaker, since cases that must be sent passed on an error too. Both are tightened |
 | The tests of outvoted clocks moved to `host::clock`. MIME's stored form differs in its version byte | Checked by another: one compared only hours, so a test with an exact value was added. The others are as strict |
 | Three LDAP tests demand "try again" for an app password in an outage. One waits until slapd has stopped | Checked by another: stricter |
+| The simulator's account of a disk's log follows backups, rollbacks and wipes | It kept the segments of a replaced disk: [a false verdict](bugs/checker-kept-the-segments-of-a-replaced-disk.md). Checked by another, by reading: it no longer counts segments that are gone |
+| The simulator's ending still allows 30 s, but stops that clock for up to 60 s while a diverged copy is asked for a page that rotted on every disk | Checked by another, by reading: **looser in that one state,** in which a scenario demands a wait of 50 s. Any other wait fails as before, and a test shows that |

@@ -47,10 +47,9 @@ class BelowTheRing:
         self.assert_through_the_ring(self.victim, before, "read", "write")
         self.recover()
         self.assert_copies_identical()
-        # Until its name is cleared, a node whose disk keeps lying takes no database back.
+        # Until `start_nodes` clears its name, a node whose disk keeps lying takes no database back.
         self.load.excuse(self.victim)
         self.victim.kill()
-        (self.victim.data / "disk-lies").unlink(missing_ok=True)
         self.start_nodes(self.victim)
         self.recover()
 

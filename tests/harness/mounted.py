@@ -1,5 +1,6 @@
 """The base class of the tests in which the unmodified binary runs on FUSE disks."""
 
+import contextlib
 import time
 
 from .case import FaultCase
@@ -85,6 +86,10 @@ class MountedCase(FaultCase):
 
     def start_nodes(self, *nodes):
         self.note(f"start of nodes {[node.id for node in nodes]}")
+        # These tests aim lie after lie at one node, which must then lead again. So they clear its name.
+        for node in nodes:
+            with contextlib.suppress(OSError):
+                (node.data / "disk-lies").unlink()
         in_parallel(lambda node: node.start(), nodes)
 
     def cut_power(self, *nodes, **options):
