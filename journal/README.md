@@ -107,6 +107,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [The fault suite](fault-suite.md) | Searches that fail in different ways |
+| [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [The model](model.md) | It runs the product's own rules |
 | [Mail's pages in the simulator](checking-mail-pages.md) | Checked after every 16th record |

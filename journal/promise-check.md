@@ -330,8 +330,10 @@ All ran on the real disk, unless a row says otherwise.
 | Features, seed 1081008 | c9bbe5a | 45,115 requests, no violation |
 | 91 runs of the suite | c9bbe5a | None failed. Eleven had checked load, with 134,888 requests. Mail flowed 0.22 s at most after five kills |
 | A soak of a minute, seed 10810301, and the features, seed 1081009 | 24fb0f6 | 38 faults in the soak, 69,285 requests in both, no violation |
+| After the last fix, on an idle machine: eight soaks of a minute, seeds 2878717695 to 702; `test_long_faults`, the features with an upgrade from 633bdd2, and two tests on block devices, seed 2878717695 | aea8045 | 218 faults and 279,567 requests in the soaks, 231,713 requests in the rest, no violation. The longest outage in a soak was 9.1 s, and 1.2 s with one faulty node |
+| 2,500 fresh seeds each of the simulator's `cluster` (from 57020000), `forced` (56019000) and `moving` (56018000) | aea8045 | No failure |
 
-In all, 948,931 requests. Among them were five upgrades from the real 633bdd2 under load, 47 restores that each fitted the record, and 808 redirects. Of those, at least 299 met a failing relay, and all arrived.
+Before the last two rows, 948,931 requests. Among them were five upgrades from the real 633bdd2 under load, 47 restores that each fitted the record, and 808 redirects. Of those, at least 299 met a failing relay, and all arrived.
 
 Two of the new tests were made to fail. With the moments of the restores misdated by 3 s, the checker reported mail that should not be there. With `coordinator vouch` said to the replaced
 copies, the database ended waiting, and the test failed on that. The tests of deletions and redirects were not seen to fail, and nothing proves that a given crash met the zeroing half way.
@@ -373,4 +375,4 @@ against 1, 4, 11, 23, 50, 51 and 90, among others. Their tests are still expecte
 | 85, 110 | An app password gets "try again" while LDAP is down. It used to work |
 
 **Not checked**, beyond the verdicts: separate machines; an idle machine; any benchmark; XFS; an upgrade from 509fc70; an etcd of three members; forcing under load; the zeroing of expunged mail;
-the rest of the suite, the simulator, the model and the Rust tests; and every commit after 24fb0f6. Whether each test that the list names covers all of its promise was not examined.
+the rest of the suite, the simulator, the model and the Rust tests. No code has changed since aea8045. Whether each test that the list names covers all of its promise was not examined.

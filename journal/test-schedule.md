@@ -35,3 +35,6 @@ What each change gains alone was not measured either.
 - That a test takes 0.6 cores. The sample took 1.5.
 
 **Left.** A few timed tests write 70 to 140 MB of mail in a burst, to wrap a log, beside other timed tests. Running each alone would cost about 15 s apiece.
+
+**Measured.** The first cold run from a fresh clone, on 43d34d6, took 17 min 8 s and 22,600 CPU-seconds on 32 cores, with other work on the machine for most of it. Two tests failed, for a cause
+of their own ([changed-tests.md](changed-tests.md)). The release build took the first 182 s, in which no test can run, and the two tests that run alone took the last 109 s. `tests/times.tsv` is from that run.
