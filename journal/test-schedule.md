@@ -38,3 +38,6 @@ What each change gains alone was not measured either.
 
 **Measured.** The first cold run from a fresh clone, on 43d34d6, took 17 min 8 s and 22,600 CPU-seconds on 32 cores, with other work on the machine for most of it. Two tests failed, for a cause
 of their own ([changed-tests.md](changed-tests.md)). The release build took the first 182 s, in which no test can run, and the two tests that run alone took the last 109 s. `tests/times.tsv` is from that run.
+
+**A wrong guess:** that booking each test's average use would do. With the recorded times, some 36 long tests began within seconds, and all filled their clusters at once. The load reached 264, and in the set-up of
+`test_storm_on_all_three_copies` a switchover was refused, since its copy lagged. The test is unchanged. At most 0.7 tests run for each core now, where 1.5 did and the old runner had 0.75, and they book less of the cores and the disk.
