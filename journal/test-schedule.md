@@ -40,4 +40,6 @@ What each change gains alone was not measured either.
 of their own ([changed-tests.md](changed-tests.md)). The release build took the first 182 s, in which no test can run, and the two tests that run alone took the last 109 s. `tests/times.tsv` is from that run.
 
 **A wrong guess:** that booking each test's average use would do. With the recorded times, some 36 long tests began within seconds, and all filled their clusters at once. The load reached 264, and in the set-up of
-`test_storm_on_all_three_copies` a switchover was refused, since its copy lagged. The test is unchanged. At most 0.7 tests run for each core now, where 1.5 did and the old runner had 0.75, and they book less of the cores and the disk.
+`test_storm_on_all_three_copies` a switchover was refused, since its copy lagged. The test is unchanged.
+With 22 at once, eight of them floods, the disk was still saturated: the first tests took two to four times as long as usual, and a repair in `test_kept_log` missed its 60 s.
+The recorded rates understate a flood, since they were measured while it shared the disk. So 32 cores now run 12 tests at most, and three floods. No test changed.

@@ -67,13 +67,13 @@ class Scheduling(unittest.TestCase):
         self.assertEqual(start_all(Schedule(jobs, Limits.fixed(2))), ["sim", "90 s", "30 s"])
 
     def test_more_than_a_few_start_only_while_the_machine_has_time(self):
-        for cores, spare_share, count in ((0.1, 0.1, 8), (0.1, 0.9, 22), (2, 0.9, 11)):
+        for cores, spare_share, count in ((0.1, 0.1, 8), (0.1, 0.9, 12), (2, 0.9, 11)):
             jobs = [job(str(number), Kind.LIGHT, cores=cores) for number in range(99)]
             self.assertEqual(len(start_all(Schedule(jobs, Limits.for_cores(32)), spare_share)), count)
 
     def test_fewer_writers_start_beside_a_timed_test(self):
         writers = [job(str(number), Kind.LIGHT, mb_per_second=60) for number in range(99)]
-        for first, count in ((Kind.UNCLASSED, 17), (Kind.TIMED, 11)):
+        for first, count in ((Kind.UNCLASSED, 12), (Kind.TIMED, 11)):
             self.assertEqual(len(start_all(Schedule([job("first", first), *writers], Limits.for_cores(32)))), count)
 
 

@@ -17,14 +17,14 @@ IN_BACKGROUND = (Kind.STEP, Kind.SEARCH)
 # Up to one test for this many cores always runs, whatever else the machine does.
 CORES_PER_SURE_TEST = 4
 # More start while the cores and writes that they are expected to use fit, and the machine is seen to have time.
-MOST_TESTS_PER_CORE = 0.7
+MOST_TESTS_PER_CORE = 0.375
 BOOKED_SHARE = 0.7
 BOOKED_MB_PER_SECOND = 1000
 BOOKED_MB_PER_SECOND_WHEN_TIMED = 600
 SPARE_SHARE = 0.3
 SPARE_SHARE_WHEN_TIMED = 0.45
 # A class has one job at a time for this many cores, at most.
-CORES_PER_JOB = {Kind.SEARCH: 3, Kind.DISK: 4, Kind.CPU: 6, Kind.TIMED: 3}
+CORES_PER_JOB = {Kind.SEARCH: 3, Kind.DISK: 10, Kind.CPU: 6, Kind.TIMED: 3}
 
 
 @dataclass(frozen=True)
