@@ -43,3 +43,5 @@ of their own ([changed-tests.md](changed-tests.md)). The release build took the 
 `test_storm_on_all_three_copies` a switchover was refused, since its copy lagged. The test is unchanged.
 With 22 at once, eight of them floods, the disk was still saturated: the first tests took two to four times as long as usual, and a repair in `test_kept_log` missed its 60 s.
 The recorded rates understate a flood, since they were measured while it shared the disk. So 32 cores now run 12 tests at most, and three floods. No test changed.
+Even then that repair missed its limit again, as two like it in `test_long_faults` had: each mends over 10,000 pages on two copies, and repair yields to whatever else the disk does.
+So those three run alone.
