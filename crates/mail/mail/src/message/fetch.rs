@@ -5,18 +5,14 @@ use candor_store::{Interrupt, ReadPages};
 use candor_tree::{Finder, KeyRange};
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::marks::Mark;
+use crate::folder::rows::Rows;
 use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop};
 use crate::message::stored;
-use crate::schema::keys::{self, ChangeList};
-use crate::schema::{Entry, FolderState, records};
+use crate::schema::{Entry, keys, records};
 use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
 
-/// With more changes than this, it is cheaper to look at each message than to read the index again
-/// for each reply.
-const MAX_INDEXED_CHANGES: u64 = 8192;
 const LIKELY_MOST_MESSAGES: u64 = 256;
 const MAX_SCANNED_ENTRIES: usize = 256;
 
@@ -49,7 +45,7 @@ impl Mailbox<'_> {
     ) -> Result<Answer> {
         let folder = self.folder(pages, folder)?;
         let (candidates, mut next) =
-            match self.candidates(pages, &folder, uids, wanted.changed_since) {
+            match self.maybe_changed(pages, &folder, uids, wanted.changed_since) {
                 Err(Stop::Interrupted(Interrupt::Damaged(_))) if self.is_salvaged => {
                     self.scan_entries(pages, folder.id, uids)?
                 }
@@ -60,7 +56,8 @@ impl Mailbox<'_> {
             return Ok(Answer::Messages { messages, next });
         }
         messages.reserve(candidates.len().min(LIKELY_MOST_MESSAGES) as usize);
-        let [mut entries, mut structures] = [self.tree()?; 2].map(Finder::new);
+        let mut rows = Rows::new(self.tree()?, &folder);
+        let mut structures = Finder::new(self.tree()?);
         let mut misses = Misses::new(pages);
         let pages = &mut Meter::new(&mut misses);
         for uid in candidates.iter().map(Uid) {
@@ -68,8 +65,7 @@ impl Mailbox<'_> {
                 next = Some(uid);
                 break;
             }
-            let key = keys::entry(folder.id, uid);
-            let entry = unless_missed(records::require_near(pages, &mut entries, &key))?;
+            let entry = unless_missed(rows.require(pages, uid))?;
             pages.charge(entry.as_ref().map_or(1, Entry::work));
             let Some(entry) = entry.filter(|entry| entry.modseq > wanted.changed_since) else {
                 continue;
@@ -106,31 +102,6 @@ impl Mailbox<'_> {
         let piece = PIECE_BYTES as u64;
         let end = offset.saturating_add(length.min(piece));
         stored::content(pages, self.tree()?, &entry, offset..end, piece)
-    }
-
-    /// Those of `uids` that exist, less some or all that have not changed.
-    fn candidates(
-        &self,
-        pages: &mut dyn ReadPages,
-        folder: &FolderState,
-        uids: &UidSet,
-        changed_since: ModSeq,
-    ) -> Result<UidSet> {
-        if changed_since >= folder.highest_modseq {
-            return Ok(UidSet::new());
-        }
-        // The index comes first, so that a few changes cost the same in a folder of any size.
-        if changed_since > ModSeq(0) && folder.messages > 0 {
-            let range = ChangeList::Changes.after(folder.id, keys::end_of(changed_since));
-            let (mut cursor, mut changed) = (self.tree()?.forward(range), UidSet::new());
-            for _ in 0..uids.len().min(MAX_INDEXED_CHANGES) {
-                match cursor.next(pages)? {
-                    Some((key, _)) => changed.insert(ChangeList::parse(key)?.1.0),
-                    None => return Ok(changed & uids),
-                };
-            }
-        }
-        self.marked_among(pages, folder, Mark::Present, uids)
     }
 
     /// The first of `uids` that exist, found without the folder's marks, and the UID to go on from.

@@ -114,15 +114,17 @@ pub(crate) fn require<T: Stored>(pages: &mut dyn ReadPages, tree: Tree, key: &[u
     get(pages, tree, key)?.ok_or_else(|| Stop::Broken(format!("record {key:02x?} is missing")))
 }
 
-/// Like [`require`], for one of many records that lie close together.
-pub(crate) fn require_near<T: Stored>(
+/// Like [`get`], for one of many records that lie close together.
+pub(crate) fn get_near<T: Stored>(
     pages: &mut dyn ReadPages,
     finder: &mut Finder,
     key: &[u8],
-) -> Result<T> {
+) -> Result<Option<T>> {
     let unless_spilled = |bytes: &[u8]| (!bytes.is_empty()).then(|| decode(key, bytes));
-    let record = finder.get(pages, key, unless_spilled)?.flatten();
-    record.unwrap_or_else(|| require(pages, finder.tree(), key))
+    match finder.get(pages, key, unless_spilled)? {
+        Some(None) => get(pages, finder.tree(), key),
+        record => record.flatten().transpose(),
+    }
 }
 
 pub(crate) fn put(

@@ -66,7 +66,7 @@ impl Transfer<'_, '_> {
         let due = expiry::schedule(pages, self.address, self.now)?;
         let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
         for &uid in uids {
-            if let Some(entry) = self.find(pages, id, uid)? {
+            if let Some(entry) = self.find(pages, &folder, uid)? {
                 edit.remove(pages, uid, &entry)?;
                 let id = HiddenId {
                     due,

@@ -15,12 +15,11 @@ use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
+use crate::folder::rows::Rows;
 use crate::folder::{expunges, folders, names};
 use crate::job::{Result, Stop, Time};
 use crate::message::{append, flags};
-use crate::schema::{
-    Charge, Entry, FolderState, Origin, Past, SourceValidity, Task, keys, records,
-};
+use crate::schema::{Charge, Entry, FolderState, Origin, Past, SourceValidity, Task};
 use crate::{
     Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
 };
@@ -272,7 +271,7 @@ impl Transfer<'_, '_> {
             if !(origin.uid_next..Uid(u32::MAX)).contains(uid) {
                 return Err(Stop::invalid(format!("UID {} can't be used", uid.0)));
             }
-            if self.find(pages, id, *uid)?.is_none() {
+            if self.find(pages, &folder, *uid)?.is_none() {
                 let flags = flags::checked(&message.flags)?;
                 charge = charge.plus(Charge {
                     mail_bytes: append::checked_bytes(message)?,
@@ -305,7 +304,7 @@ impl Transfer<'_, '_> {
         for update in messages {
             let flags = flags::checked(&update.flags)?;
             let modseq = unseen_modseq(origin, update.modseq)?;
-            if let Some(mut old) = self.find(pages, id, update.uid)? {
+            if let Some(mut old) = self.find(pages, &folder, update.uid)? {
                 old.date = update.date;
                 let overhead_bytes = limits::overhead_bytes(old.structure_bytes, &flags);
                 charge.overhead_bytes += overhead_bytes.saturating_sub(old.overhead_bytes());
@@ -360,8 +359,13 @@ impl Transfer<'_, '_> {
         }
     }
 
-    fn find(&self, pages: &mut dyn ReadPages, id: FolderId, uid: Uid) -> Result<Option<Entry>> {
-        records::get(pages, self.mailbox.tree()?, &keys::entry(id, uid))
+    fn find(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        uid: Uid,
+    ) -> Result<Option<Entry>> {
+        Rows::new(self.mailbox.tree()?, folder).get(pages, uid)
     }
 
     fn conclude(&mut self, pages: &mut dyn WritePages, mut edit: FolderEdit) -> Result<()> {
