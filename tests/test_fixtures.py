@@ -170,4 +170,4 @@ class GoingBack(FixtureCase):
 
         [accepted] = set(layouts())
         self.cluster.start()
-        self.assertEqual(layouts(), [f"{accepted} (format level 2, which only a newer release may open)"] * 3)
+        self.assertEqual(layouts(), [f"{accepted} (format level 3, which only a newer release may open)"] * 3)

@@ -33,6 +33,6 @@ pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(feature = "testing")]
 pub use schema::fuzzing::read_as_every_record;
-pub use schema::level::LEVEL;
+pub use schema::level::{LEVEL, LOWEST_WRITTEN_LEVEL};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

@@ -88,6 +88,7 @@ pub enum Answer {
     DueRedirects(Vec<DueRedirect>),
     Namespace(Namespace),
     Hidden(Vec<HiddenMessage>),
+    Level(u64),
 }
 
 /// What has become of an account that existed at some time.

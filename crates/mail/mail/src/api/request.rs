@@ -129,6 +129,8 @@ pub enum Query {
     Hidden { after: Option<HiddenId> },
     /// `Content`, as for a message in a folder.
     HiddenContent { id: HiddenId, offset: u64 },
+    /// `Level`: the database's format level.
+    Level,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -235,6 +237,8 @@ pub enum Change {
     GiveUpHidden(HiddenId),
     /// `Done`. If that changes it, a new [`Incarnation`] begins.
     SetNamespace(Namespace),
+    /// `Done`. Raises the database's format level, unless it is that high already.
+    RaiseLevel { to: u64 },
 }
 
 impl Change {
@@ -268,6 +272,7 @@ impl Change {
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
             | Self::ConfirmAccounts
+            | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }
             | Self::GiveUpRedirect { .. }
             | Self::EditOutbox { .. }

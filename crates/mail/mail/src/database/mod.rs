@@ -93,6 +93,7 @@ pub struct Database {
     claims: Claims,
     upkeep: Upkeep,
     stride: Stride,
+    cluster_level: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -119,6 +120,7 @@ impl Database {
             claims: Claims::default(),
             upkeep: Upkeep::default(),
             stride: Stride::USUAL,
+            cluster_level: crate::LEVEL,
             outputs: VecDeque::new(),
         }
     }
@@ -132,6 +134,11 @@ impl Database {
     pub fn with_shares(self, node: NodeShares) -> Self {
         let shares = Shares::new(node);
         Self { shares, ..self }
+    }
+
+    /// The format level that every node is known to read. A new database starts at it.
+    pub fn start_at(&mut self, level: u64) {
+        self.cluster_level = level;
     }
 
     /// When it wants to be polled, even if nothing comes in.
@@ -353,6 +360,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
+            cluster_level: self.cluster_level,
         }
     }
 

@@ -15,6 +15,8 @@ pub(crate) struct Time {
     pub skips: u64,
     /// How long the active has served in this epoch, by its monotonic clock.
     pub served_seconds: u64,
+    /// The format level that every node is known to read.
+    pub cluster_level: u64,
 }
 
 impl Time {

@@ -90,6 +90,7 @@ pub(crate) fn query(
             Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
         }
         Query::Quarantined => Answer::Quarantined(is_quarantined),
+        Query::Level => Answer::Level(level::of(pages)?),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
             let Header {
@@ -191,7 +192,7 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
-            level::enter(pages)?;
+            level::enter(pages, now.cluster_level)?;
             let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
@@ -243,7 +244,7 @@ pub(crate) fn resume(
 ) -> Result<Progress> {
     match Mailbox::find(pages, address)? {
         Some(mailbox) if mailbox.header.has_long_change => {
-            level::enter(pages)?;
+            level::enter(pages, level::LOWEST_WRITTEN_LEVEL)?;
             long_change::resume(pages, mailbox, stride)
         }
         _ => Ok(Progress::Done),
@@ -304,6 +305,7 @@ fn apply(
             let created = accounts::create(pages, new, now)?;
             return Ok(Some(Answer::Created(created)));
         }
+        &Change::RaiseLevel { to } => level::raise(pages, to)?,
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,

@@ -1,30 +1,61 @@
-//! A database's *level* says which kinds of record its pages may hold. It lies in those pages, so
-//! it fails over, forks and is restored with the mail.
+//! A database's *level* says which kinds of record may be written to its pages. It lies in those
+//! pages, so it fails over, forks and is restored with the mail. docs/design/formats.md lists the levels.
 //!
-//! | level | records |
-//! |---|---|
-//! | 1 | Without tags. Such a database records no level |
-//! | 2 | Tagged. Those of level 1 stay as they are until they change |
+//! Only writers ask for it. Records of lower levels stay until they change, so a reader takes what it finds.
 
-use candor_store::WritePages;
-use candor_tree::Tree;
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{KeyRange, Tree};
 
 use super::records;
 use crate::job::{Result, Stop};
 
-/// The level that this build writes. It reads every lower one.
-pub const LEVEL: u64 = 2;
+/// The highest level that this build reads and writes.
+pub const LEVEL: u64 = 3;
+/// The lowest that it writes. It reads every level.
+pub const LOWEST_WRITTEN_LEVEL: u64 = 2;
 /// The tree of receipts, which every change reads anyway.
 const TREE: Tree = Tree::fixed(1);
 const KEY: &[u8] = &[7];
 
-/// Before a change. Records this build's level, and refuses a database of a higher one.
-pub(crate) fn enter(pages: &mut dyn WritePages) -> Result<()> {
-    match records::get(pages, TREE, KEY)?.unwrap_or(1) {
-        LEVEL => Ok(()),
-        ..LEVEL => records::put(pages, TREE, KEY, &LEVEL),
-        found => Err(Stop::Broken(format!(
-            "the database is at format level {found}, and this build writes level {LEVEL}; \
+/// A database of level 1 records none, and is written like one of the lowest level.
+pub(crate) fn of(pages: &mut dyn ReadPages) -> Result<u64> {
+    Ok(records::get(pages, TREE, KEY)?.unwrap_or(LOWEST_WRITTEN_LEVEL))
+}
+
+/// Whether records of that level may be written.
+pub(crate) fn allows(pages: &mut dyn ReadPages, level: u64) -> Result<bool> {
+    Ok(of(pages)? >= level)
+}
+
+/// Before a receipt is left. A database that has never had one starts at the cluster's level.
+pub(crate) fn enter(pages: &mut dyn WritePages, cluster_level: u64) -> Result<()> {
+    match records::get(pages, TREE, KEY)? {
+        Some(found) => check(found),
+        None if records::keys(pages, TREE, KeyRange::all(), 1)?.is_empty() => {
+            set(pages, cluster_level)
+        }
+        None => set(pages, LOWEST_WRITTEN_LEVEL),
+    }
+}
+
+/// It never goes down.
+pub(crate) fn raise(pages: &mut dyn WritePages, level: u64) -> Result<()> {
+    check(level)?;
+    match allows(pages, level)? {
+        true => Ok(()),
+        false => set(pages, level),
+    }
+}
+
+pub(crate) fn set(pages: &mut dyn WritePages, level: u64) -> Result<()> {
+    records::put(pages, TREE, KEY, &level)
+}
+
+fn check(level: u64) -> Result<()> {
+    match level <= LEVEL {
+        true => Ok(()),
+        false => Err(Stop::Broken(format!(
+            "the database needs format level {level}, and this build writes up to level {LEVEL}; \
              upgrade this node"
         ))),
     }
