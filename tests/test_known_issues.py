@@ -11,7 +11,6 @@ import test_members
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.etcd import Etcd
 from harness.fleet import Fleet
 from harness.system import claim_ports, is_running, wait_until
 from test_clones import linked
@@ -91,22 +90,6 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
     @unittest.expectedFailure
     def test_a_token_that_a_removed_node_shared_opens_nothing(self):
         self.assertEqual(self.code, 401)
-
-
-class UnseenRestore(ClusterCase):
-    uses_etcd = True
-    add = test_members.RestoredCoordinator.add
-
-    def setUp(self):
-        super().setUp()
-        forget = test_members.ForgottenNumber.forget_number_4
-        _, asked = forget(self, Etcd.copy_files, Etcd.put_files_back)
-        self.number = self.add(asked)
-
-    # Known issue: to the nodes that run, one node is down and etcd has restarted.
-    @unittest.expectedFailure
-    def test_no_node_number_is_used_again_after_an_unseen_restore(self):
-        self.assertNotEqual(self.number, 4)
 
 
 class LoneActive(Moves, ClusterCase):

@@ -129,6 +129,10 @@ class ForgottenNumber(ClusterCase):
             node.start()
         return informed, others[0]
 
+    def test_no_node_number_is_used_again_after_an_unseen_restore(self):
+        _, asked = self.forget_number_4(Etcd.copy_files, Etcd.put_files_back)
+        self.assertNotEqual(self.add(asked), 4)
+
     def test_a_node_without_etcd_is_asked_for_its_highest_number(self):
         informed, asked = self.forget_number_4(Etcd.back_up, Etcd.restore)
         config, nowhere = Path(informed.entry["config"]), f"http://127.0.0.1:{claim_ports()}"

@@ -14,7 +14,10 @@ Each node that answers is asked for its highest number, since it may not reach e
 
 **Cost.** Long numbers from then on, also if one of the first nodes has never run. A new field in the orders.
 
-**Left.** No skip is made after a restore that nobody notices. A number is then reused only if no running node knows it.
+**Second fix** (`host/src/node_numbers.rs`). No skip was made after a restore that nobody noticed. The generation and the admissions were guesses at whether etcd had gone back, and are gone.
+It can go back only while it is stopped, which ends each connection. So after each new connection a node asks all the others for their highest number, and counts up by one only once all have answered.
+A node that dies after that causes no skip. One that has been silent since the last connection does, also if etcd merely restarted: the two cannot be told apart.
+Skipping whenever a node is silent would be simpler, but would give a long number to the replacement of every dead server.
 
 **Test.** `test_members`: `test_an_added_node_gets_no_used_number`, `test_a_number_that_only_a_silent_node_knows_is_not_used_again`,
-`test_a_node_without_etcd_is_asked_for_its_highest_number`. `test_no_node_number_is_used_again_after_an_unseen_restore` is expected to fail.
+`test_a_node_without_etcd_is_asked_for_its_highest_number`, `test_no_node_number_is_used_again_after_an_unseen_restore`.

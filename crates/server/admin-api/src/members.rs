@@ -6,14 +6,13 @@ use std::ops::Range;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use candor_cluster::{Coordinator, LinkKey, Member, Orders, PublicLinkKey, TokenHash};
+use candor_cluster::{LinkKey, Member, Orders, PublicLinkKey, TokenHash};
 use candor_config::{OPERATOR, check_host_and_port, check_rack_name, new_token, token_hash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_planner::COPIES;
 use candor_replica::NodeId;
 use candor_store::Epoch;
-use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -56,15 +55,10 @@ pub(super) async fn add(
     }
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
-    let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
-    let nodes = host.nodes();
-    let told = join_all(nodes.iter().map(|&node| host.highest_number_known_to(node))).await;
-    let silent = nodes.iter().zip(&told).filter(|(_, told)| told.is_none());
-    let silent = Vec::from_iter(silent.map(|(&node, _)| node));
-    let step = match may_know_more(&admin.coordinator, &silent, generation).await? {
-        true => random_skip(),
-        false => 1,
-    };
+    // First, so that any connection which this takes is older than the answers.
+    admin.coordinator.orders().await?;
+    let host = admin.host();
+    let told = host.highest_node_number().await;
     let link_key = LinkKey::generate();
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
@@ -84,13 +78,12 @@ pub(super) async fn add(
                 return Err(ApiError::Misplaced(why));
             }
             None => {
-                let highest = all
-                    .keys()
-                    .chain(&orders.members.removed)
-                    .chain(told.iter().flatten())
-                    .max();
+                let highest = all.keys().chain(&orders.members.removed).chain(&told).max();
+                let step = match host.knows_every_node_number() {
+                    true => 1,
+                    false => random_skip(),
+                };
                 let next = highest.and_then(|it| it.0.checked_add(step)).map(NodeId);
-                orders.numbered_in = Some(generation);
                 next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
             }
         };
@@ -128,21 +121,6 @@ pub(super) async fn add(
         link_key: (link_public_keys.contains(&link_key.public(id))).then_some(link_key),
         link_public_keys,
     }))
-}
-
-/// Whether any of these nodes may know of numbers that the coordinator has forgotten. A node that
-/// it has admitted since a wipe has put those back.
-async fn may_know_more(
-    coordinator: &Coordinator,
-    nodes: &[NodeId],
-    generation: u64,
-) -> Result<bool, ApiError> {
-    let numbered_in = coordinator.orders().await?.numbered_in;
-    if nodes.is_empty() || numbered_in == Some(generation) {
-        return Ok(false);
-    }
-    let admitted = try_join_all(nodes.iter().map(|&node| coordinator.has_admitted(node))).await?;
-    Ok(generation != 0 || admitted.contains(&false))
 }
 
 fn random_skip() -> u32 {

@@ -32,6 +32,7 @@ use crate::copies::Copies;
 use crate::copy::Work;
 use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
+use crate::node_numbers::{self, NodeNumbers};
 use crate::peers::OpenQuestions;
 use crate::placements::Placements;
 use crate::push::Debts;
@@ -107,6 +108,7 @@ pub(crate) struct Shared {
     pub shares: NodeShares,
     pub admission: Arc<SharedAdmission>,
     pub clocks: Clocks,
+    pub node_numbers: NodeNumbers,
     pub space_is_due: Notify,
     pub redirect_waits: Notify,
     pub recorder: Recorder,
@@ -161,6 +163,7 @@ impl Host {
             shares: NodeShares::default(),
             admission: SharedAdmission::start(),
             clocks: Clocks::default(),
+            node_numbers: NodeNumbers::default(),
             space_is_due: Notify::new(),
             redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
@@ -215,6 +218,7 @@ impl Host {
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(forcing::watch_set_aside(host.clone()));
         tokio::spawn(members::ask_about_removals(host.clone()));
+        tokio::spawn(node_numbers::keep_census(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
         Ok(host)
     }

@@ -17,6 +17,7 @@ mod keeper;
 mod lifecycle;
 mod members;
 mod moving;
+mod node_numbers;
 mod notice_log;
 mod outboxes;
 mod peers;

@@ -96,7 +96,7 @@ impl Host {
     }
 
     /// The highest number that `node` knows to have been used. `None` if it does not answer.
-    pub async fn highest_number_known_to(&self, node: NodeId) -> Option<NodeId> {
+    pub(crate) async fn highest_number_known_to(&self, node: NodeId) -> Option<NodeId> {
         let known = self.nodes_known_to(node).await?;
         known.present.into_iter().chain(known.removed).max()
     }

@@ -215,6 +215,7 @@ impl LinkHandler for Host {
     fn up(&self, node: NodeId) {
         self.0.copies.note_link(node, true);
         self.0.clocks.link_came_up.notify_one();
+        self.0.node_numbers.link_came_up.notify_one();
         self.tell_copies(|| Input::PeerUp(node));
         self.tell_epochs(node);
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::{CoordinatorError, built_in, etcd};
 use crate::Secret;
@@ -60,6 +61,20 @@ pub struct Entry {
     pub value: Bytes,
 }
 
+/// Goes up before any answer comes from a coordinator that may have restarted.
+#[derive(Clone, Default)]
+pub struct ConnectionCount(watch::Sender<u64>);
+
+impl ConnectionCount {
+    pub fn raise(&self) {
+        self.0.send_modify(|count| *count += 1);
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.0.subscribe()
+    }
+}
+
 /// No call has a deadline of its own: the caller sets one.
 pub enum Backend {
     Etcd(etcd::Client),
@@ -67,11 +82,16 @@ pub enum Backend {
 }
 
 impl Backend {
-    pub fn new(address: CoordinatorAddress) -> Result<Self, CoordinatorError> {
+    pub fn new(
+        address: CoordinatorAddress,
+        made: ConnectionCount,
+    ) -> Result<Self, CoordinatorError> {
         match address {
-            CoordinatorAddress::Etcd { urls, tls } => etcd::Client::new(urls, tls).map(Self::Etcd),
+            CoordinatorAddress::Etcd { urls, tls } => {
+                etcd::Client::new(urls, tls, made).map(Self::Etcd)
+            }
             CoordinatorAddress::BuiltIn { address, secret } => {
-                built_in::Client::new(address, secret).map(Self::BuiltIn)
+                built_in::Client::new(address, secret, made).map(Self::BuiltIn)
             }
         }
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
+use super::backend::{Backend, ConnectionCount, Entry, HEARTBEAT, Swap, Transaction, Values};
 use super::health::{Access, Health};
 use super::records::{Commits, Keys, Record};
 use super::restores::Sighting;
@@ -33,6 +33,7 @@ pub struct Coordinator(Arc<Shared>);
 
 struct Shared {
     backend: Backend,
+    connections: ConnectionCount,
     layout: Layout,
     keys: Keys,
     health: Mutex<Health>,
@@ -45,8 +46,10 @@ struct Shared {
 impl Coordinator {
     pub fn new(address: CoordinatorAddress, layout: Layout) -> Result<Self, CoordinatorError> {
         layout.validate()?;
+        let connections = ConnectionCount::default();
         Ok(Self(Arc::new(Shared {
-            backend: Backend::new(address)?,
+            backend: Backend::new(address, connections.clone())?,
+            connections,
             keys: Keys::new(&layout),
             layout,
             health: Mutex::default(),
@@ -242,6 +245,11 @@ impl Coordinator {
     /// that is gone shows in no watch.
     pub fn fresh_starts(&self) -> watch::Receiver<()> {
         self.0.watch_began.subscribe()
+    }
+
+    /// While this stays the same, the coordinator that answers has not restarted, and so not gone back.
+    pub fn connections_made(&self) -> watch::Receiver<u64> {
+        self.0.connections.subscribe()
     }
 
     /// As the watch on the nodes' records last showed them.

@@ -23,8 +23,6 @@ pub struct Orders {
     /// The same for the actives alone. The planner sets it whenever it moves a copy.
     pub evening_actives: bool,
     pub members: Membership,
-    /// The coordinator's generation when a node was last given a number.
-    pub numbered_in: Option<u64>,
 }
 
 /// Others take it over once they have seen it stand still, so no clocks are compared.

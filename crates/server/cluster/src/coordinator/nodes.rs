@@ -39,11 +39,6 @@ impl Coordinator {
         }
     }
 
-    /// False for a node that has not run since the coordinator was made or wiped.
-    pub async fn has_admitted(&self, node: NodeId) -> Result<bool, CoordinatorError> {
-        Ok((self.read_node(node).await?.record).is_some_and(|it| it.process.is_some()))
-    }
-
     pub(crate) async fn read_node(&self, node: NodeId) -> Result<StoredNode, CoordinatorError> {
         self.transact_node(node, None).await
     }

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use super::wire::{Connection, Request};
 use crate::Secret;
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{Entry, Transaction, Values};
+use crate::coordinator::backend::{ConnectionCount, Entry, Transaction, Values};
 
 const MAX_CONNECTIONS: usize = 32;
 
@@ -18,10 +18,16 @@ pub struct Client {
     secret: Secret,
     idle: Mutex<Vec<Connection>>,
     permits: Semaphore,
+    /// Only for watches and failures, since the pool grows for other reasons.
+    made: ConnectionCount,
 }
 
 impl Client {
-    pub fn new(address: String, secret: Secret) -> Result<Self, CoordinatorError> {
+    pub fn new(
+        address: String,
+        secret: Secret,
+        made: ConnectionCount,
+    ) -> Result<Self, CoordinatorError> {
         let port = address.rsplit_once(':').map(|(_, port)| port);
         if address.contains('/') || port.is_none_or(|port| port.parse::<u16>().is_err()) {
             let reason = "it should look like host:port".into();
@@ -30,6 +36,7 @@ impl Client {
         Ok(Self {
             address: Destination::new(address),
             secret,
+            made,
             idle: Mutex::default(),
             permits: Semaphore::new(MAX_CONNECTIONS),
         })
@@ -55,10 +62,12 @@ impl Client {
         let prefix = prefix.to_owned();
         let sent = connection.send(&Request::ListAndWatch { prefix }).await;
         sent.map_err(|error| self.unavailable(error))?;
+        self.made.raise();
         Ok(Watch(connection))
     }
 
     pub fn forget_connections(&self) {
+        self.made.raise();
         self.idle.lock().clear();
     }
 

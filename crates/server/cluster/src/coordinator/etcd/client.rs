@@ -12,15 +12,19 @@ use super::messages::{
 };
 use super::{Compaction, Watch, compaction};
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{Progress, Swap, Transaction, Values};
+use crate::coordinator::backend::{ConnectionCount, Progress, Swap, Transaction, Values};
 
 pub struct Client {
     endpoints: Arc<Endpoints>,
 }
 
 impl Client {
-    pub fn new(urls: Vec<String>, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
-        let endpoints = Arc::new(Endpoints::new(urls, tls)?);
+    pub fn new(
+        urls: Vec<String>,
+        tls: Option<Connector>,
+        made: ConnectionCount,
+    ) -> Result<Self, CoordinatorError> {
+        let endpoints = Arc::new(Endpoints::new(urls, tls, made)?);
         Ok(Self { endpoints })
     }
 

@@ -19,6 +19,7 @@ use tonic::transport::Endpoint;
 use super::rpc::{Connection, explain};
 use super::vote::{self, ClusterId, Identity};
 use crate::coordinator::CoordinatorError;
+use crate::coordinator::backend::ConnectionCount;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// However many servers hang, all URLs have been tried by then.
@@ -37,6 +38,7 @@ struct Url {
     endpoint: Endpoint,
     name: Destination,
     tls: Option<Connector>,
+    made: ConnectionCount,
     /// One for each address of the name. Empty until that has been looked up.
     servers: Mutex<Vec<Arc<Server>>>,
     race: Race,
@@ -57,7 +59,11 @@ pub enum Sharing {
 }
 
 impl Url {
-    fn new(url: String, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
+    fn new(
+        url: String,
+        tls: Option<Connector>,
+        made: ConnectionCount,
+    ) -> Result<Self, CoordinatorError> {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let endpoint = Endpoint::from_shared(url.clone()).ok().filter(|endpoint| {
             let uri = endpoint.uri();
@@ -73,6 +79,7 @@ impl Url {
             name: Destination::new(format!("{host}:{port}")),
             endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
             tls,
+            made,
             servers: Mutex::default(),
             race: Race::default(),
         })
@@ -102,7 +109,12 @@ impl Url {
         let fresh = || {
             // If it cannot start, the old addresses stay.
             _ = self.name.start_lookup();
-            Connection::new(&self.endpoint, server.address, self.tls.clone())
+            Connection::new(
+                &self.endpoint,
+                server.address,
+                self.tls.clone(),
+                self.made.clone(),
+            )
         };
         if sharing == Sharing::Exclusive {
             return fresh();
@@ -131,14 +143,18 @@ impl Url {
 }
 
 impl Endpoints {
-    pub fn new(urls: Vec<String>, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
+    pub fn new(
+        urls: Vec<String>,
+        tls: Option<Connector>,
+        made: ConnectionCount,
+    ) -> Result<Self, CoordinatorError> {
         if urls.is_empty() {
             return Err(CoordinatorError::BadAddress {
                 address: String::new(),
                 reason: "it lists no etcd URL".into(),
             });
         }
-        let url = |url| Url::new(url, tls.clone()).map(Arc::new);
+        let url = |url| Url::new(url, tls.clone(), made.clone()).map(Arc::new);
         Ok(Self {
             urls: urls.into_iter().map(url).collect::<Result<_, _>>()?,
             race: Race::default(),

@@ -23,7 +23,7 @@ use super::messages::{
     StatusResponse, TxnRequest, TxnResponse, WatchRequest, WatchResponse,
 };
 use super::vote::{ClusterId, Identity};
-use crate::coordinator::backend::MAX_MESSAGE_BYTES;
+use crate::coordinator::backend::{ConnectionCount, MAX_MESSAGE_BYTES};
 use crate::coordinator::records::ROOT;
 
 const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
@@ -40,10 +40,15 @@ pub struct Connection {
 
 impl Connection {
     /// It connects on first use.
-    pub fn new(endpoint: &Endpoint, address: SocketAddr, tls: Option<Connector>) -> Self {
+    pub fn new(
+        endpoint: &Endpoint,
+        address: SocketAddr,
+        tls: Option<Connector>,
+        made: ConnectionCount,
+    ) -> Self {
         let dials = Arc::new(AtomicU32::new(0));
         let counter = dials.clone();
-        let dial = move || connect_once(address, counter.clone());
+        let dial = move || connect_once(address, counter.clone(), made.clone());
         let channel = match tls {
             // tonic's own TLS would neither reload certificates nor leave the wall clock out.
             Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
@@ -156,12 +161,17 @@ impl Connection {
     }
 }
 
-async fn connect_once(address: SocketAddr, dials: Arc<AtomicU32>) -> io::Result<TcpStream> {
+async fn connect_once(
+    address: SocketAddr,
+    dials: Arc<AtomicU32>,
+    made: ConnectionCount,
+) -> io::Result<TcpStream> {
     if dials.fetch_add(1, Ordering::Relaxed) > 0 {
         return Err(io::Error::other("the connection has ended"));
     }
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    made.raise();
     Ok(stream)
 }
 
