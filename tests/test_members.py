@@ -113,16 +113,16 @@ class ForgottenNumber(ClusterCase):
     uses_etcd = True
     add = RestoredCoordinator.add
 
-    def forget_number_4(self, back_up, restore):
+    def forget_a_number(self, back_up, restore):
         """Returns the node that knows it, which is down, and one that does not."""
         self.start(databases=1, users=1).wait_healthy()
         informed, *others = self.cluster.nodes
         for node in others:
             node.kill()
         backup = back_up(self.etcd)
-        self.assertEqual(self.add(informed), 4)
+        self.used = self.add(informed)
         members = informed.data / "members"
-        wait_until(lambda: members.exists() and '"4":' in members.read_text(), "the file")
+        wait_until(lambda: members.exists() and f'"{self.used}":' in members.read_text(), "the file")
         informed.kill()
         restore(self.etcd, backup)
         for node in others:
@@ -130,16 +130,16 @@ class ForgottenNumber(ClusterCase):
         return informed, others[0]
 
     def test_no_node_number_is_used_again_after_an_unseen_restore(self):
-        _, asked = self.forget_number_4(Etcd.copy_files, Etcd.put_files_back)
-        self.assertNotEqual(self.add(asked), 4)
+        _, asked = self.forget_a_number(Etcd.copy_files, Etcd.put_files_back)
+        self.assertNotIn(self.add(asked), (4, self.used))
 
     def test_a_node_without_etcd_is_asked_for_its_highest_number(self):
-        informed, asked = self.forget_number_4(Etcd.back_up, Etcd.restore)
+        informed, asked = self.forget_a_number(Etcd.back_up, Etcd.restore)
         config, nowhere = Path(informed.entry["config"]), f"http://127.0.0.1:{claim_ports()}"
         config.write_text(config.read_text().replace(self.etcd.url, nowhere))
         informed.start()
         wait_until(lambda: linked(asked) == [1, 2, 3], "every node to answer")
-        self.assertGreater(self.add(asked), 4)
+        self.assertGreater(self.add(asked), self.used)
 
 
 class WipedCoordinator(Moves, ClusterCase):
