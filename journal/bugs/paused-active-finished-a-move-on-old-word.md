@@ -11,5 +11,16 @@ On waking, the old active put that empty node in the place of a whole copy. No m
 
 **Cost.** One more round trip in each move.
 
-**Left.** A swap that is already under way can land after such a restore, as can one from a machine whose clock stood still. The leaving copy is still kept until two others have read every page.
-Expected to fail: `an_active_whose_clock_stood_still_finishes_no_move_whose_new_copy_has_gone`.
+## When its clock stood still too
+
+The probe's age is no help then. Nothing on the active's side can be: its memory and etcd's record are exactly those of a run without a pause.
+A trial write before the probe, or a second probe, only moves the place where the pause must fall.
+
+**Fix.** The new copy's acknowledgement is a promise, like a vote in a two-phase commit. It keeps its files until each active that it has answered while closing says that it knows of
+the cancel. After a restart it takes all three copies for such actives. So a late finish swaps in a copy that has read every page, and only needs log.
+
+**Test.** `an_active_whose_clock_stood_still_finishes_no_move_whose_new_copy_has_gone`, also with a restart of the new copy.
+
+**Cost.** While such an active is dead, the dismissed copy takes up room. That ends when the node is back, or removed.
+
+**Left.** An active that was paused for so long that its own copy was rebuilt elsewhere cannot answer. It counts as knowing once its link is up again.

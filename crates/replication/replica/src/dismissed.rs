@@ -1,8 +1,11 @@
 //! A copy that has moved away may be the last source of a page (I9). So it supplies pages until two
 //! of the database's copies have read every page right, in a pass that began after it asked.
 //! Their side is `repair::patrol::spare`.
+//!
+//! The new copy of a cancelled move also waits for each active that it told it was ready. That one
+//! may be paused, and finish the move on waking if the coordinator has gone back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_store::sabotage::Sabotage;
@@ -22,6 +25,10 @@ pub(crate) struct Dismissals {
     since: Duration,
     /// It has saved that it is about to replace a copy, and not that it has.
     was_closing: bool,
+    /// The actives that may have heard from it since, and so may finish the move.
+    finishers: BTreeSet<NodeId>,
+    /// False until the placement that it was opened with has come in.
+    has_placement: bool,
     /// When each copy last answered that ticket.
     whole: BTreeMap<NodeId, Duration>,
     /// When each dismissed copy last offered its pages to this one.
@@ -39,6 +46,25 @@ impl Context {
         if placement.has_voter(self.me) {
             self.dismissals.was_closing = !placement.copies.contains(&self.me);
         }
+        let is_opening = !std::mem::replace(&mut self.dismissals.has_placement, true);
+        if placement.copies.contains(&self.me) {
+            self.dismissals.finishers.clear();
+        } else if is_opening && placement.number > 0 {
+            // Whom it told before the restart is not saved.
+            self.dismissals.finishers.extend(&placement.copies);
+        }
+    }
+
+    pub fn note_ack_to(&mut self, active: NodeId) {
+        if self.dismissals.was_closing {
+            self.dismissals.finishers.insert(active);
+        }
+    }
+
+    /// Whether this copy could yet swap `node` in, on what it has heard from it.
+    pub fn may_swap_in(&self, node: NodeId) -> bool {
+        let closing = self.coordinator.known.as_ref().and_then(|it| it.closing);
+        closing.is_some_and(|it| it.joining == node)
     }
 
     /// The node's regular call.
@@ -102,10 +128,18 @@ impl Context {
             .iter()
             .filter_map(|it| self.dismissals.whole.get(it));
         let whole = said.filter(|&&at| self.since(at) < WORD_LIFETIME).count();
-        // A paused active may still hold this copy's echo, and finish a cancelled move on it.
+        // A node that has no copy any more cannot answer.
+        let has_released = |node: &NodeId| match known.copies.contains(node) {
+            true => self.dismissals.whole.contains_key(node),
+            false => self.up.contains(node) || self.quorum.voters.removed.contains(node),
+        };
+        // Time for a swap that is on its way, and for such a node's probe to expire.
         let is_echo_void = !self.dismissals.was_closing
             || self.since(self.dismissals.since) >= FINISH_PROBE_LIFETIME;
-        number == known.placement_number && whole >= 2 && is_echo_void
+        number == known.placement_number
+            && whole >= 2
+            && is_echo_void
+            && self.dismissals.finishers.iter().all(has_released)
     }
 
     /// No page is read after a restart until the fate of the log's tail is known, and nobody

@@ -438,6 +438,7 @@ impl Stream {
         if self.sent != Some(self.ack) || wait > self.ack.disk_wait {
             self.ack.disk_wait = wait;
             self.sent = Some(self.ack);
+            cx.note_ack_to(leader);
             cx.send(leader, Message::Ack(self.ack));
         }
     }

@@ -135,7 +135,8 @@ async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
     let mut fleet = admin.overseer.observe(Orders::default()).await.fleet;
     // Checked within the swap, or two drains at once could each count on the other's node.
     let change = |orders: &mut Orders| {
-        if !orders.draining.insert(node) {
+        orders.recall(&admin.overseer.membership());
+        if !orders.set_draining(node, true) {
             return Ok(());
         }
         (fleet.nodes.iter_mut()).for_each(|it| it.is_draining = orders.draining.contains(&it.id));
@@ -149,7 +150,8 @@ async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Order
     let (host, node) = (admin.host(), admin.node(id)?);
     let mut was_draining = false;
     let change = |orders: &mut Orders| {
-        was_draining |= orders.draining.remove(&node);
+        orders.recall(&admin.overseer.membership());
+        was_draining |= orders.set_draining(node, false);
         Ok::<_, ApiError>(())
     };
     let orders = admin.coordinator.change_orders(change).await?;

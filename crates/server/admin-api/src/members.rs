@@ -63,7 +63,7 @@ pub(super) async fn add(
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
         overseer.learn(&orders.members);
-        orders.members.merge(&overseer.membership());
+        orders.recall(&overseer.membership());
         let mut all = orders.members.added.clone();
         all.extend(overseer.members());
         let mut present = (all.iter()).filter(|(id, _)| !orders.members.removed.contains(id));
@@ -162,7 +162,7 @@ pub(super) async fn remove(
         false => Some(format!("node {node} had a copy a moment ago; try again")),
     };
     let change = |orders: &mut Orders| {
-        orders.members.merge(&admin.overseer.membership());
+        orders.recall(&admin.overseer.membership());
         if orders.members.removed.contains(&node) {
             return Ok(());
         }
@@ -181,7 +181,7 @@ pub(super) async fn remove(
                 "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
             ),
             // While it is not draining, the planner may be sending it a copy just now.
-            0 if orders.draining.remove(&node) => {
+            0 if orders.set_draining(node, false) => {
                 orders.members.removed.insert(node);
                 return Ok(());
             }

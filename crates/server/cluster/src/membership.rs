@@ -23,6 +23,9 @@ pub struct Membership {
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub link_keys: BTreeSet<PublicLinkKey>,
+    /// How often each node's drain has begun or ended. So it is odd while the node drains.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub drain_changes: BTreeMap<NodeId, u64>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -54,10 +57,16 @@ impl Membership {
         self.token_hashes.extend(other.token_hashes.iter().cloned());
         self.reissued.extend(other.reissued.iter().cloned());
         self.link_keys.extend(&other.link_keys);
-        before != size(self)
+        let mut has_later_drain = false;
+        for (&node, &changes) in &other.drain_changes {
+            let own = self.drain_changes.entry(node).or_default();
+            has_later_drain |= changes > *own;
+            *own = changes.max(*own);
+        }
+        has_later_drain || before != size(self)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.added.is_empty() && self.removed.is_empty()
+        self.added.is_empty() && self.removed.is_empty() && self.drain_changes.is_empty()
     }
 }

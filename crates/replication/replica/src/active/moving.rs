@@ -66,7 +66,7 @@ impl Active {
         if next.placement_number != self.assignment.placement_number {
             (self.mover.closing_since, self.mover.reopening) = (None, None);
             (self.mover.outnumbering, self.mover.has_tried_to_finish) = (None, false);
-            self.mover.voted_in = None;
+            (self.mover.voted_in, self.mover.finishing) = (None, None);
         }
         let is_fed = |node: &NodeId| next.hosts().any(|host| host == *node);
         self.feeds.retain(|node, _| is_fed(node));

@@ -119,7 +119,7 @@ impl Replica {
         let is_abreast =
             is_serving || matches!(&self.role, Role::Passive(passive) if passive.is_caught_up());
         let (cx, repair) = (&mut self.cx, &mut self.repair);
-        if is_abreast && repair.patrol.spare.asked(cx, node, ticket) {
+        if is_abreast && !cx.may_swap_in(node) && repair.patrol.spare.asked(cx, node, ticket) {
             cx.send(node, Message::Whole { ticket });
         }
         // On a fork, the same version may name other bytes.

@@ -144,7 +144,9 @@ impl Duty {
             let change = |orders: &mut Orders| {
                 orders.rebalancing &= !(plan.is_balanced && fleet.is_rebalancing);
                 orders.evening_actives = !plan.is_balanced;
-                orders.draining.extend(&bad);
+                for &node in &bad {
+                    orders.set_draining(node, true);
+                }
                 Ok::<_, CoordinatorError>(())
             };
             coordinator.change_orders(change).await?;

@@ -107,7 +107,7 @@ impl Overseer {
         loop {
             let known = changes.borrow_and_update().clone();
             let restore = |orders: &mut Orders| {
-                orders.members.merge(&known);
+                orders.recall(&known);
                 Ok::<_, CoordinatorError>(())
             };
             if !known.is_empty() && coordinator.change_orders(restore).await.is_err() {

@@ -16,13 +16,36 @@ use crate::Membership;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Orders {
-    /// The nodes that are to have no copy.
+    /// The nodes that are to have no copy. Change it by [`Orders::set_draining`].
     pub draining: BTreeSet<NodeId>,
     /// Ends by itself, once copies and actives are even.
     pub rebalancing: bool,
     /// The same for the actives alone. The planner sets it whenever it moves a copy.
     pub evening_actives: bool,
     pub members: Membership,
+}
+
+impl Orders {
+    /// Returns whether that is a change. It is counted in `members`, which every node saves.
+    pub fn set_draining(&mut self, node: NodeId, is_draining: bool) -> bool {
+        let is_change = match is_draining {
+            true => self.draining.insert(node),
+            false => self.draining.remove(&node),
+        };
+        if is_change {
+            let changes = self.members.drain_changes.entry(node).or_default();
+            *changes = changes.saturating_add(u64::from(changes.is_multiple_of(2) == is_draining));
+        }
+        is_change
+    }
+
+    /// Puts back what a node knows, and the coordinator has lost.
+    pub fn recall(&mut self, known: &Membership) {
+        self.members.merge(known);
+        for (node, changes) in self.members.drain_changes.clone() {
+            self.set_draining(node, !changes.is_multiple_of(2));
+        }
+    }
 }
 
 /// Others take it over once they have seen it stand still, so no clocks are compared.

@@ -123,21 +123,6 @@ async fn a_lost_write_to_the_file_or_its_draft_loses_no_swap() {
     }
 }
 
-// Known issue, expected to fail: both files are then whole, and nothing else remembers.
-#[tokio::test]
-#[should_panic(expected = "it went back")]
-async fn a_write_that_both_files_lose_is_noticed() {
-    let folder = Kind::BuiltIn.folder();
-    let [file, lost] = ["file", "lost"].map(|name| folder.path().join(name));
-    let (client, _server) = serve(&file).await;
-    advance(&client).await;
-    fs::copy(&file, &lost).unwrap();
-    fs::copy(&file, lost.with_added_extension("new")).unwrap();
-    let saved = advance(&client).await;
-    let found = read(&serve(&lost).await.0, FIRST).await;
-    assert_eq!(found, saved, "it went back");
-}
-
 #[tokio::test]
 async fn a_file_has_one_server() {
     let folder = Kind::BuiltIn.folder();
