@@ -19,6 +19,8 @@ const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// A suspect takes a database once it has gone this long without its symptom.
 const WELL_FOR: Duration = Duration::from_secs(1);
+/// A copy that was healthy a moment ago may lag, or its database be changing hands.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
@@ -94,9 +96,7 @@ pub(super) async fn run(
     let (host, database) = (admin.host(), admin.database(id)?);
     let Switchover { to } = parse_body(&body)?;
     let look = async || (Survey::of_database(host, database).await).describe(host, database);
-    let mut status = look().await;
-    let suspects = host.suspects();
-    let to = successor(&status, to, |node| suspects.contains_key(&node))?;
+    let (mut status, to) = await_successor(host, database, to).await?;
     if status.active == Some(to) {
         record_preference(host, database, to).await?;
         return Ok(Json(look().await));
@@ -115,6 +115,28 @@ pub(super) async fn run(
         status = look().await;
     }
     Ok(Json(status))
+}
+
+/// Refuses at once only for a reason that cannot pass by itself.
+async fn await_successor(
+    host: &Host,
+    database: DatabaseId,
+    wanted: Option<NodeId>,
+) -> Result<(DatabaseStatus, NodeId), ApiError> {
+    let started = Instant::now();
+    loop {
+        let status = (Survey::of_database(host, database).await).describe(host, database);
+        let suspects = host.suspects();
+        let may_recover = |copy: &CopySummary| {
+            wanted.is_none_or(|node| node == copy.node) && copy.state != CopyState::Healthy
+        };
+        let may_pass = status.active.is_none() || status.copies.iter().any(may_recover);
+        match successor(&status, wanted, |node| suspects.contains_key(&node)) {
+            Err(_) if may_pass && started.elapsed() < SETTLING_TIME => {}
+            chosen => return Ok((status, chosen?)),
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 fn successor(
