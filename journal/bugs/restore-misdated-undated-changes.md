@@ -10,7 +10,9 @@ Segments that 509fc70 uploaded are dated by their marks as before. Their trailer
 
 **Cost.** Those times need `--accept-data-loss`, unless the archive was flushed before the upgrade. So do those at which an active ran without `[archive]`, though another copy uploaded.
 
-**Left.** A segment that 509fc70 uploaded after a restart of its own has the same fault, and nothing shows which those are.
-Expected to fail: `what_an_earlier_release_uploaded_after_a_restart_is_not_misdated`.
+**Left.** A segment that 509fc70 uploaded after a restart of its own has the same fault. If an election follows the change, that time is refused too:
+`what_an_earlier_release_uploaded_after_a_restart_is_not_misdated`. If only the uploader restarted, its segment has the same bytes as one whose changes really came that late.
+Refusing each change under a segment's first mark would not do. A restarted uploader also marks late what it catches up on, under any later mark. Only refusing every
+`--at` in such an archive is sound, and 633bdd2 restores those. So this is in the fault model.
 
 **Test.** `a_time_before_which_undated_changes_may_have_been_made_is_refused`.
