@@ -1,16 +1,16 @@
 //! ISO-2022-JP-2 (RFC 1554), ISO-2022-JP-3 and ISO-2022-KR (RFC 1557), which the libraries lack.
 //!
-//! Escapes switch between character sets. Each set of two-byte characters is one of the libraries'
+//! Escapes switch between character sets. Each set of two-byte characters but JIS X 0213 is one of the libraries'
 //! EUC encodings without the top bits, so their tables do the rest.
 
 use encoding_rs::{EUC_JP, EUC_KR, Encoding, GBK, ISO_8859_7, WINDOWS_1252};
+
+use crate::jis_x_0213;
 
 const ESCAPE: u8 = 0x1b;
 const SHIFT_OUT: u8 = 0x0e;
 const SHIFT_IN: u8 = 0x0f;
 const UNKNOWN: char = char::REPLACEMENT_CHARACTER;
-/// From this row on, EUC-JP's table has a vendor's characters where JIS X 0213 has others.
-const FIRST_VENDOR_ROW: u8 = 0x75;
 
 #[derive(Clone, Copy)]
 enum Set {
@@ -18,8 +18,9 @@ enum Set {
     Katakana,
     /// With the bytes that come before a character in that encoding.
     TwoBytes(&'static Encoding, &'static [u8]),
-    /// Only its characters that JIS X 0208 has too, or its usual extension, are in a table.
-    JisX0213,
+    JisX0213 {
+        plane: u8,
+    },
     Unknown,
 }
 
@@ -87,7 +88,9 @@ impl Iso2022 {
                 let pair = [row | 0x80, bytes[1] | 0x80];
                 match set {
                     Set::TwoBytes(encoding, lead) => push(text, encoding, &[lead, &pair].concat()),
-                    Set::JisX0213 if row < FIRST_VENDOR_ROW => push(text, EUC_JP, &pair),
+                    Set::JisX0213 { plane } => {
+                        text.push_str(jis_x_0213::at(plane, row - b' ', bytes[1] - b' '))
+                    }
                     _ => text.push(UNKNOWN),
                 }
                 return Some(2);
@@ -105,7 +108,8 @@ impl Iso2022 {
             [b'$', b'A', ..] => (Set::TwoBytes(GBK, b""), 3),
             [b'$', b'(', b'C', ..] => (Set::TwoBytes(EUC_KR, b""), 4),
             [b'$', b'(', b'D', ..] => (Set::TwoBytes(EUC_JP, b"\x8f"), 4),
-            [b'$', b'(', b'O' | b'Q', ..] => (Set::JisX0213, 4),
+            [b'$', b'(', b'O' | b'Q', ..] => (Set::JisX0213 { plane: 1 }, 4),
+            [b'$', b'(', b'P', ..] => (Set::JisX0213 { plane: 2 }, 4),
             [b'$', b'(', ..] => (Set::Unknown, 4),
             [b'$', b')', b'C', ..] => (self.set, 4),
             [b'.', half @ (b'A' | b'F'), ..] => {

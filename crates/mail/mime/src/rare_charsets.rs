@@ -2,10 +2,14 @@
 
 use mail_parser::decoders::charsets::DecoderFnc;
 
+use crate::jis_x_0213;
+
 /// For a text that is cut only at the ends of lines.
 pub(crate) fn line_decoder(name: &[u8]) -> Option<DecoderFnc> {
     match name.to_ascii_lowercase().as_slice() {
         b"ibm437" | b"cp437" => Some(ibm437),
+        b"euc-jisx0213" | b"euc-jis-2004" => Some(jis_x_0213::decode_euc),
+        b"shift_jisx0213" | b"shift_jis-2004" => Some(jis_x_0213::decode_shift_jis),
         _ => None,
     }
 }

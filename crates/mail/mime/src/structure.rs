@@ -103,6 +103,12 @@ impl Structure {
         })
     }
 
+    /// Whether a limit may have left parts out, which a [`crate::FlatScanner`] then finds. No limit
+    /// is reached with fewer parts than this.
+    pub fn may_hide_parts(&self) -> bool {
+        self.parts().nth(crate::MAX_DEPTH - 1).is_some()
+    }
+
     /// The structure once whole header lines, `bytes` long, are put in front of the message.
     /// They must be of kinds that neither the envelope nor the content is made from.
     pub fn with_prefix(&self, bytes: u64) -> Self {

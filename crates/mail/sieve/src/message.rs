@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use candor_mime::{Field, Inside, Part, Scanner, Structure, TextDecoder, TransferDecoder};
+use candor_mime::{Field, FlatPart, FlatScanner, Part, TextDecoder, TransferDecoder};
 
 use crate::program::AddressPart;
 use crate::{Fuel, Problem};
@@ -10,6 +10,8 @@ use crate::{Fuel, Problem};
 /// Finding structure is faster than comparing.
 const SCANNED_BYTES_PER_UNIT: usize = 4;
 const SCANNED_AT_ONCE_BYTES: usize = 16 << 10;
+/// They take about 3 MB.
+const MAX_PARTS: usize = 8000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Message<'a> {
@@ -173,54 +175,44 @@ impl<'a> Message<'a> {
         header_bytes(self.content).map(|start| &self.content[start..])
     }
 
-    pub(crate) fn structure(&self, fuel: &mut Fuel) -> Result<Structure, Problem> {
+    pub(crate) fn parts(&self, fuel: &mut Fuel) -> Result<Vec<FlatPart>, Problem> {
         fuel.spend(self.content.len() / SCANNED_BYTES_PER_UNIT)?;
-        let mut scanner = Scanner::new();
-        for slice in self.content.chunks(SCANNED_AT_ONCE_BYTES) {
-            scanner.feed(slice);
+        let (mut scanner, mut parts) = (FlatScanner::default(), Vec::new());
+        let slices = self.content.chunks(SCANNED_AT_ONCE_BYTES);
+        for slice in slices.chain([&[][..]]) {
+            parts.extend(scanner.feed(slice, slice.is_empty()));
             fuel.spend(scanner.take_work())?;
+            // A test that saw only some parts would answer wrongly.
+            if parts.len() > MAX_PARTS || scanner.has_cut_a_type() {
+                return Err(Problem::invalid("body: the message is too intricate"));
+            }
         }
-        // A test that saw only some parts would answer wrongly.
-        (scanner.finish_whole())
-            .ok_or_else(|| Problem::invalid("body: the message is too intricate"))
+        Ok(parts)
     }
 
     /// What RFC 5173 compares of a part: of a multipart its prologue, and of a message its header.
-    pub(crate) fn decoded(&self, part: &Part, fuel: &mut Fuel) -> Result<Cow<'a, [u8]>, Problem> {
-        let slice = |start: u64, end: u64| {
-            self.content
-                .get(start as usize..end as usize)
-                .unwrap_or_default()
-        };
-        let body = slice(part.body.start, part.body.end);
-        match &part.inside {
-            Inside::Message(inner) => {
-                Ok(slice(inner.root.header.start, inner.root.header.end).into())
-            }
-            Inside::Parts(parts) => {
-                let start = slice(
-                    part.body.start,
-                    parts.first().map_or(0, |it| it.header.start),
-                );
-                fuel.spend(start.len())?;
-                Ok(start[..memchr::memmem::rfind(start, b"\n--").map_or(0, |at| at + 1)].into())
-            }
-            Inside::Nothing => {
-                fuel.spend(2 * body.len())?;
-                let bytes = TransferDecoder::new(&part.content).decode(body, true);
-                if !is_of_type(part, "text") && !is_of_type(part, "application/xhtml+xml") {
-                    return Ok(bytes);
-                }
-                let charset = (part.content.parameters.iter())
-                    .find(|it| it.name.eq_ignore_ascii_case(b"charset"));
-                let mut decoder = TextDecoder::new(charset.map_or(&[], |it| &it.value));
-                let mut text = decoder.decode(&bytes, true).into_bytes();
-                // Some characters take three times their bytes.
-                fuel.spend(2 * text.len().saturating_sub(body.len()))?;
-                text.shrink_to_fit();
-                Ok(text.into())
-            }
+    pub(crate) fn decoded(
+        &self,
+        flat: &FlatPart,
+        fuel: &mut Fuel,
+    ) -> Result<Cow<'a, [u8]>, Problem> {
+        let part = &flat.part;
+        let range = part.body.start as usize..part.body.end as usize;
+        let body = self.content.get(range).unwrap_or_default();
+        if flat.holds_parts {
+            return Ok(body.into());
         }
+        fuel.spend(2 * body.len())?;
+        let bytes = TransferDecoder::new(&part.content).decode(body, true);
+        if !is_of_type(part, "text") && !is_of_type(part, "application/xhtml+xml") {
+            return Ok(bytes);
+        }
+        let mut decoder = TextDecoder::new(part.content.parameter("charset").map_or(&[], |it| it));
+        let mut text = decoder.decode(&bytes, true).into_bytes();
+        // Some characters take three times their bytes.
+        fuel.spend(2 * text.len().saturating_sub(body.len()))?;
+        text.shrink_to_fit();
+        Ok(text.into())
     }
 }
 

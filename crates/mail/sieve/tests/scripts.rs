@@ -301,9 +301,10 @@ fn no_test_answers_for_a_part_of_the_message() {
     let deep = "Content-Type: message/rfc822\r\n\r\n".repeat(100);
     for (before, answer) in [
         (start(127) + &other.repeat(100), Some(true)),
-        (start(0) + &other.repeat(5000), None),
+        (start(0) + &other.repeat(3500), Some(true)),
+        (start(0) + &other.repeat(8000), None),
         (start(128), None),
-        (deep + &start(0), None),
+        (deep + &start(0), Some(true)),
     ] {
         let test = "body :content \"a/b\" :contains \"word\"";
         assert_eq!(keeps(test, &(before + last)), answer);

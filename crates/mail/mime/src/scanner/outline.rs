@@ -1,13 +1,14 @@
 //! Turns lines into parts, with a stack of the parts that are open.
 
 use super::fields::Fields;
+use super::lines::TakeLines;
 use super::{MAX_DEPTH, MAX_FIELD_BYTES};
 use crate::codec::{MAX_ENCODED_BYTES, MAX_FRAME_BYTES, encoded_bytes};
 use crate::header::without_line_ending;
 use crate::{Content, Envelope, Inside, Part, Structure};
 
 /// RFC 2046 allows 70. Lines are matched by their start, so a longer one still works when cut.
-const MAX_BOUNDARY_BYTES: usize = 256;
+pub(super) const MAX_BOUNDARY_BYTES: usize = 256;
 /// No part is begun with less room than this, which holds the essentials of any part.
 const ROOM_FOR_A_PART: usize = 1024;
 /// The last of the room is kept for essentials, so that long fields can't crowd out parts.
@@ -51,8 +52,6 @@ pub(super) struct Outline {
     settled: Position,
     /// What is left of [`MAX_ENCODED_BYTES`].
     room: usize,
-    /// Whether a limit has hidden a part, or how to read one.
-    is_cut: bool,
     /// That of the outermost message.
     is_envelope_whole: bool,
 }
@@ -65,7 +64,6 @@ impl Default for Outline {
             header: None,
             settled: Position::default(),
             room: MAX_ENCODED_BYTES,
-            is_cut: false,
             is_envelope_whole: false,
         };
         outline.begin_part(Position::default(), Some(Envelope::default()));
@@ -73,27 +71,16 @@ impl Default for Outline {
     }
 }
 
-impl Outline {
-    pub fn is_in_header(&self) -> bool {
+impl TakeLines for Outline {
+    fn is_in_header(&self) -> bool {
         self.header.is_some()
     }
 
-    pub fn is_in_binary_body(&self) -> bool {
-        let part = &self.open.last().expect("a part is open").part;
-        !self.is_in_header()
-            && part.inside == Inside::Nothing
-            && part.content.encoding.eq_ignore_ascii_case(b"binary")
-    }
-
-    pub fn awaits_boundary(&self) -> bool {
+    fn awaits_boundary(&self) -> bool {
         !self.boundaries.is_empty()
     }
 
-    pub fn open_boundaries(&self) -> usize {
-        self.boundaries.len()
-    }
-
-    pub fn take_line(&mut self, text: &[u8], line: Line, end: Position) {
+    fn take_line(&mut self, text: &[u8], line: Line, end: Position) {
         let text = without_line_ending(text);
         let boundary = self.find_boundary(text);
         if let Some((index, is_last)) = boundary
@@ -110,46 +97,40 @@ impl Outline {
             // Ending the parts may have used up the room.
             if !is_last && self.room >= ROOM_FOR_A_PART {
                 self.begin_part(end, None);
-                return;
             }
         } else if text.is_empty() {
             self.end_header(end);
         } else if let Some(header) = &mut self.header {
             header.take_line(text);
         }
-        // A part should have begun.
-        self.is_cut |= matches!(boundary, Some((_, false)));
+    }
+}
+
+impl Outline {
+    pub fn is_in_binary_body(&self) -> bool {
+        let part = &self.open.last().expect("a part is open").part;
+        !self.is_in_header()
+            && part.inside == Inside::Nothing
+            && part.content.encoding.eq_ignore_ascii_case(b"binary")
     }
 
-    /// And whether it is cut.
-    pub fn finish(mut self, end: Position) -> (Structure, bool) {
+    pub fn finish(mut self, end: Position) -> Structure {
         self.end_parts_below(1, end);
         let (root, envelope) = self.end_part(end);
         let envelope = envelope.expect("the outermost part is a message");
-        let structure = Structure {
+        Structure {
             envelope,
             root,
             is_envelope_whole: self.is_envelope_whole,
-        };
-        (structure, self.is_cut)
+        }
     }
 
-    /// The longest boundary that starts the line, and whether this is its last use. An exact match
-    /// ends the search, so that an inner `b` can be closed although an outer one is called `b--`.
     pub fn find_boundary(&self, line: &[u8]) -> Option<(usize, bool)> {
         let line = line.strip_prefix(b"--")?;
-        let mut best: Option<(usize, &[u8])> = None;
-        for (index, boundary) in self.boundaries.iter().enumerate().rev() {
-            if let Some(rest) = line.strip_prefix(&boundary.text[..])
-                && best.is_none_or(|(_, best_rest)| rest.len() < best_rest.len())
-            {
-                best = Some((index, rest));
-                if matches!(rest, b"" | b"--") {
-                    break;
-                }
-            }
-        }
-        best.map(|(index, rest)| (index, rest.starts_with(b"--")))
+        let boundaries = self.boundaries.iter().enumerate().rev();
+        best_boundary(
+            boundaries.filter_map(|(index, it)| Some((index, line.strip_prefix(&it.text[..])?))),
+        )
     }
 
     fn begin_part(&mut self, start: Position, envelope: Option<Envelope>) {
@@ -166,7 +147,6 @@ impl Outline {
         let Some((mut content, envelope)) = self.header.take().map(Fields::finish) else {
             return;
         };
-        self.is_cut |= content.may_be_cut(MAX_FIELD_BYTES / 2);
         let mut open = self.open.pop().expect("a header belongs to a part");
         if open.envelope.is_some() {
             content = content.of_whole_message();
@@ -181,7 +161,7 @@ impl Outline {
         let depth = self.open.len() + 1;
         let may_look_inside = depth < MAX_DEPTH && self.room >= 2 * ROOM_FOR_A_PART;
         if (content.is_type("multipart") || is_message) && !may_look_inside {
-            (boundary, is_message, self.is_cut) = (None, false, true);
+            (boundary, is_message) = (None, false);
             content = Content::of(b"application", b"octet-stream");
         }
         if let Some(kept) = &mut open.envelope {
@@ -254,7 +234,25 @@ impl Outline {
     }
 }
 
-fn empty_part(offset: u64) -> Part {
+/// Takes the boundaries that start a line, innermost first, each with the rest of that line. Gives the
+/// longest, and whether this is its last use. An exact match ends the search, so that an inner `b`
+/// can be closed although an outer one is called `b--`.
+pub(super) fn best_boundary<'a>(
+    found: impl Iterator<Item = (usize, &'a [u8])>,
+) -> Option<(usize, bool)> {
+    let mut best: Option<(usize, &[u8])> = None;
+    for (index, rest) in found {
+        if best.is_none_or(|(_, best_rest)| rest.len() < best_rest.len()) {
+            best = Some((index, rest));
+            if matches!(rest, b"" | b"--") {
+                break;
+            }
+        }
+    }
+    best.map(|(index, rest)| (index, rest.starts_with(b"--")))
+}
+
+pub(super) fn empty_part(offset: u64) -> Part {
     Part {
         header: offset..offset,
         body: offset..offset,

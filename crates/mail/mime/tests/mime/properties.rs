@@ -56,6 +56,25 @@ proptest! {
     }
 
     #[test]
+    fn the_flat_scanner_finds_the_parts_of_the_tree(message in message(), at: Index) {
+        let (front, back) = message.split_at(at.index(message.len() + 1));
+        let mut scanner = FlatScanner::default();
+        let mut flat = scanner.feed(front, false);
+        flat.extend(scanner.feed(back, true));
+        let seen = |part: &Part, holds_parts: bool| {
+            let (header, body) = (cut(&message, &part.header), cut(&message, &part.body));
+            // Its empty line may count as the start of a boundary.
+ let header = header.trim_ascii_end();
+            (!header.is_empty() || !holds_parts && !body.is_empty())
+                .then(|| (header, part.content.clone(), (!holds_parts).then_some(body)))
+        };
+        let structure = scan(&message);
+        let tree = structure.parts().filter_map(|it| seen(it, it.inside != Inside::Nothing));
+        let flat = flat.iter().filter_map(|it| seen(&it.part, it.holds_parts));
+        prop_assert_eq!(Vec::from_iter(flat), Vec::from_iter(tree));
+    }
+
+    #[test]
     fn a_prefix_moves_the_structure_as_scanning_it_would(message in message()) {
         let prefix = b"Received: x\r\n\ty\r\n";
         let whole = scan([prefix, &message[..]].concat());

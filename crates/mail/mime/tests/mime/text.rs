@@ -121,7 +121,7 @@ fn every_set_of_iso_2022_is_decoded_however_the_text_is_cut() {
         ("iso-2022-jp-2", b"\x1b$(D0!\x1b$BF|\x1b(J", "丂日"),
         ("iso-2022-jp-2", b"\x1b.A\x1bNi \x1b.F\x1bNa", "é α"),
         ("iso-2022-jp-3", b"\x1b$(OF|K\\\x1b(I1\x1b(B", "日本ｱ"),
-        ("iso-2022-jp-3", b"\x1b$(P!!\nnext", "\u{fffd}\nnext"),
+        ("iso-2022-jp-3", b"\x1b$(Z!!\nnext", "\u{fffd}\nnext"),
         ("iso-2022-kr", &long_line, &"한".repeat(20_000)),
     ] {
         let content = scan(format!("Content-Type: text/plain; charset={charset}"));
@@ -237,5 +237,20 @@ fn a_base_subject_has_no_marks_of_replies_or_lists() {
     ] {
         let base = BaseSubject::of(subject.as_bytes());
         assert_eq!((&*base.text, base.is_reply), (text, is_reply), "{subject}");
+    }
+}
+
+#[test]
+fn the_characters_that_jis_x_0213_added_are_decoded() {
+    for (charset, bytes) in [
+        ("ISO-2022-JP-2004", &b"\x61\x1b\x24\x28\x51\x2e\x21\x1b\x24\x28\x50\x21\x21\x1b\x24\x28\x51\x24\x77\x7e\x65\x1b\x24\x28\x50\x7e\x76\x28\x21\x1b\x28\x42\x1b(I1"[..]),
+        ("EUC-JISX0213", b"\x61\xae\xa1\x8f\xa1\xa1\xa4\xf7\xfe\xe5\x8f\xfe\xf6\x8f\xa8\xa1\x8e\xb1"),
+        ("Shift_JIS-2004", b"\x61\x87\x9f\xf0\x40\x82\xf5\xef\xe3\xfc\xf4\xf0\x9f\xb1"),
+    ] {
+        let content = scan(format!("Content-Type: text/plain; charset={charset}"));
+        assert_eq!(decode_body(&content.root.content, bytes, 1), "a俱𠂉か゚鷗𪚲宖ｱ");
+        let word = String::from_iter(bytes.iter().map(|it| format!("={it:02X}")));
+        let word = format!("=?{charset}?Q?{word}?=");
+        assert_eq!(decode_header(word.as_bytes()), "a俱𠂉か゚鷗𪚲宖ｱ");
     }
 }

@@ -255,3 +255,23 @@ async fn text_is_found_that_the_envelope_has_no_room_for() {
         finds(&mut client, keys, expected).await;
     }
 }
+
+#[tokio::test]
+async fn text_is_found_in_parts_that_the_structure_has_no_room_for() {
+    let (_, mut client) = World::with_messages(0).await;
+    let level = |it| format!("Content-Type: multipart/mixed; boundary=b{it}.\r\n\r\n--b{it}.\r\n");
+    let part = |kind: &str, text: &str| {
+        let text = STANDARD.encode(text);
+        format!("Content-Type: {kind}\r\nContent-Transfer-Encoding: base64\r\n\r\n{text}\r\n")
+    };
+    let end = part("text/plain", "quince") + "--b0.\r\n" + &part("image/png", "medlar");
+    for start in [
+        String::from_iter((0..5000).map(level)),
+        level(0) + &"Content-Type: message/rfc822\r\n\r\n".repeat(300),
+        level(0) + &"\r\nx\r\n--b0.\r\n".repeat(9000),
+    ] {
+        client.append("INBOX", &(start + &end)).await;
+    }
+    finds(&mut client, "BODY quince", "1 2 3").await;
+    finds(&mut client, "OR TEXT medlar BODY base64", "").await;
+}

@@ -205,20 +205,19 @@ impl<'a> Run<'a> {
         types: &[Cow<str>],
         values: &mut Values<'a>,
     ) -> Result<(), Problem> {
-        let structure = match &self.structure {
-            Some(structure) => structure,
-            None => self
-                .structure
-                .insert(self.message.structure(&mut self.fuel)?),
+        let parts = match &self.parts {
+            Some(parts) => parts,
+            None => self.parts.insert(self.message.parts(&mut self.fuel)?),
         };
         let type_bytes: usize = types.iter().map(|it| it.len()).sum();
-        for part in structure.parts() {
+        for flat in parts {
+            let part = &flat.part;
             self.fuel.spend(Fuel::STEP * types.len() + type_bytes)?;
             let is_html = source == Source::BodyText
                 && (is_of_type(part, "text/html") || is_of_type(part, "application/xhtml+xml"));
             if is_html || types.iter().any(|it| is_of_type(part, it)) {
                 self.fuel.spend(UNITS_PER_DECODED_PART)?;
-                let decoded = self.message.decoded(part, &mut self.fuel)?;
+                let decoded = self.message.decoded(flat, &mut self.fuel)?;
                 values.push(match is_html {
                     true => without_tags(&decoded).into(),
                     false => decoded,

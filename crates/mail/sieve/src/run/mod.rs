@@ -5,7 +5,7 @@ mod conditions;
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
-use candor_mime::{Field, Structure};
+use candor_mime::{Field, FlatPart};
 
 use crate::message::mailbox;
 use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Vacation};
@@ -62,7 +62,7 @@ struct Run<'a> {
     message: &'a Message<'a>,
     fields: Vec<Field<'a>>,
     raw_body: Option<&'a [u8]>,
-    structure: Option<Structure>,
+    parts: Option<Vec<FlatPart>>,
     variables: Variables,
     fuel: Fuel,
     outcome: Outcome,
@@ -77,7 +77,7 @@ impl Script {
             message,
             fields: message.fields().collect(),
             raw_body: message.raw_body(),
-            structure: None,
+            parts: None,
             variables: Variables::new(self.has_variables),
             fuel: Fuel(fuel),
             outcome: Outcome::default(),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use candor_mime::{
-    Charset, Envelope, Field, Inside, Part, Structure, TextDecoder, TransferDecoder, decode_header,
-    fields, fold, fold_into,
+    Charset, Envelope, Field, FlatScanner, Inside, Part, Structure, TextDecoder, TransferDecoder,
+    decode_header, fields, fold, fold_into,
 };
 use memchr::memmem::Finder;
 
@@ -132,18 +132,42 @@ impl Scan<'_, '_> {
         structure: &Structure,
         content: &mut Content<'_, impl MailService>,
     ) -> Result<(), Failure> {
-        for (index, part) in structure.parts().enumerate() {
-            (self.header(content, part.header.clone(), index == 0)).await?;
-            if !self.seeks(is_in_body) {
-                break;
+        (self.header(content, structure.root.header.clone(), true)).await?;
+        if !structure.may_hide_parts() {
+            for part in structure.parts() {
+                (self.part(content, part, part.inside != Inside::Nothing)).await?;
             }
-            let is_text = part.content.is_type("text") || part.content.is_type("message");
-            if is_text && part.inside == Inside::Nothing {
-                self.body(content, part).await?;
+            return Ok(());
+        }
+        let (mut scanner, mut unread) = (FlatScanner::default(), 0..structure.size());
+        while self.seeks(is_in_body)
+            && let Some(piece) = (self.pace)
+                .wait_for(content.next(&mut unread, PIECE_BYTES))
+                .await?
+        {
+            for flat in scanner.feed(&piece, unread.is_empty()) {
+                self.part(content, &flat.part, flat.holds_parts).await?;
             }
             self.pace.step().await?;
         }
         Ok(())
+    }
+
+    /// All but the message's own header.
+    async fn part(
+        &mut self,
+        content: &mut Content<'_, impl MailService>,
+        part: &Part,
+        holds_parts: bool,
+    ) -> Result<(), Failure> {
+        if part.header.start > 0 {
+            self.header(content, part.header.clone(), false).await?;
+        }
+        let is_text = part.content.is_type("text") || part.content.is_type("message");
+        if is_text && !holds_parts && self.seeks(is_in_body) {
+            self.body(content, part).await?;
+        }
+        self.pace.step().await
     }
 
     async fn header(
