@@ -37,6 +37,7 @@ pub mod scenarios;
 mod search;
 mod steps;
 pub mod vouching;
+pub mod witnessed_reads;
 mod world;
 
 pub use properties::{Promise, Sight};
