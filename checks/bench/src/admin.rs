@@ -23,7 +23,13 @@ pub struct Admin {
 
 #[derive(Deserialize)]
 pub struct Status {
+    pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
+}
+
+#[derive(Deserialize)]
+pub struct NodeStatus {
+    pub suspected: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -31,6 +37,7 @@ pub struct DatabaseStatus {
     pub id: u32,
     pub epoch: u64,
     pub active: Option<u32>,
+    pub preferred: Option<u32>,
     pub copies: Vec<CopyStatus>,
 }
 
@@ -38,6 +45,7 @@ pub struct DatabaseStatus {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct CopyStatus {
+    pub node: u32,
     pub state: String,
     pub lag_ms: u64,
     pub pages_pending: u64,

@@ -167,6 +167,11 @@ impl Cluster {
         Self::described_in(&folder.path().join("cluster.json"), Some(group), folder)
     }
 
+    /// The caller ends the processes. The folder goes with the cluster.
+    pub fn started_by_caller(manifest: &Path, folder: TempDir) -> anyhow::Result<Self> {
+        Self::described_in(manifest, None, folder)
+    }
+
     fn described_in(
         manifest: &Path,
         group: Option<ProcessGroup>,

@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{fleet, folders, idle, logins, mixes, storm};
+use candor_bench::{fleet, folders, idle, logins, mixes, sick_server, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,7 +14,9 @@ enum Command {
     /// A server's peak load on each node for as long as you like, with a record of each wait
     Peak(mixes::peak::Options),
     /// Start many nodes on a small etcd: a cold start, idling, an import and a dead node
-    Fleet(fleet::Options),
+    Scale(fleet::Options),
+    /// A fleet's shape on one machine: the waits while one server is sick. Needs root and etcd
+    Fleet(sick_server::Options),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
@@ -35,7 +37,8 @@ async fn main() -> anyhow::Result<ExitCode> {
         match Command::parse() {
             Command::Mix(options) => mixes::run(*options).await,
             Command::Peak(options) => mixes::peak::run(options).await,
-            Command::Fleet(options) => fleet::run(options).await,
+            Command::Fleet(options) => sick_server::run(options).await,
+            Command::Scale(options) => fleet::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,

@@ -60,7 +60,7 @@ struct Delivery {
     is_found: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Message {
     id: Option<MessageId>,
     stored_bytes: Option<usize>,
@@ -82,6 +82,7 @@ pub struct Mailbox {
     now: Moment,
     /// Expunged before any answer showed which delivery they were.
     expunged_unseen: usize,
+    copies: u32,
 }
 
 impl Mailbox {
@@ -101,7 +102,7 @@ impl Mailbox {
     }
 
     pub fn end_delivery(&mut self, id: MessageId) {
-        let begun = self.deliveries.len() as u32;
+        let begun = self.begun();
         let delivery = self.deliveries.get_mut(&id).expect("it has begun");
         delivery.possible_uids = *delivery.possible_uids.start()..=begun;
         delivery.is_saved = true;
@@ -112,6 +113,20 @@ impl Mailbox {
         self.now.saved += 1;
         self.messages.push(Message::default());
         self.live.push(Uid(self.now.saved));
+    }
+
+    /// Each message has been copied to the end, in order. Answers must have shown them all.
+    pub fn double(&mut self) {
+        for uid in self.live.clone() {
+            self.grow();
+            *self.message(Uid(self.now.saved)) = self.message(uid).clone();
+            self.copies += 1;
+        }
+    }
+
+    /// The highest UID that there can be.
+    fn begun(&self) -> u32 {
+        self.deliveries.len() as u32 + self.copies
     }
 
     fn message(&mut self, uid: Uid) -> &mut Message {
@@ -176,8 +191,7 @@ impl Mailbox {
 
     pub fn check_count(&self, asked: Moment, count: u32) -> anyhow::Result<()> {
         let expunges_begun = self.now.saved - self.live.len() as u32;
-        let possible = asked.saved.saturating_sub(expunges_begun)
-            ..=self.deliveries.len() as u32 - asked.expunged;
+        let possible = asked.saved.saturating_sub(expunges_begun)..=self.begun() - asked.expunged;
         ensure!(
             possible.contains(&count),
             "{count} messages, not {possible:?}"

@@ -7,17 +7,17 @@
 pub(crate) mod connections;
 mod fault;
 mod fetch;
-mod loops;
+pub(crate) mod loops;
 mod mailbox;
 mod meter;
-mod mix;
+pub(crate) mod mix;
 pub mod peak;
 mod report;
 mod search;
-mod server;
-mod storm;
+pub(crate) mod server;
+pub(crate) mod storm;
 mod timeline;
-mod users;
+pub(crate) mod users;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;

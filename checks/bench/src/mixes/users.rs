@@ -184,6 +184,16 @@ impl Users {
         self.carry_out(user, list).await.map(drop)
     }
 
+    /// Copies all of a quiet inbox into itself. It follows [`Self::connect`].
+    pub async fn double_inbox(&self, user: UserId) -> anyhow::Result<()> {
+        let user = &self.all[user.0];
+        let mut session = user.sessions.take().context("no session")?;
+        session.imap.exchange("COPY 1:* INBOX").await?;
+        user.sessions.keep(session);
+        user.mailbox.lock().double();
+        (self.converse(user, Knowing::Everything, &[]).await).map(drop)
+    }
+
     /// Logs in and out.
     pub async fn log_in_once(&self, user: UserId) -> anyhow::Result<()> {
         self.carry_out(user, Plan::Login).await.map(drop)
