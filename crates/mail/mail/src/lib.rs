@@ -7,6 +7,7 @@ mod account;
 mod api;
 mod database;
 mod folder;
+mod handover;
 mod invariants;
 mod job;
 mod long_change;
@@ -24,7 +25,7 @@ mod transfer;
 
 pub use api::*;
 pub use candor_tree::space::next_free_pages;
-pub use database::{Clock, Database, NodeShares, Output, Ticket};
+pub use database::{Clock, Database, HasGrown, NodeShares, Output, Ticket};
 pub use folder::skips::{SKIPPED_UIDS, may_have_skipped};
 pub use folder::validity::{LIFT_STEP_SECONDS, lift as uid_validity_lift};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};

@@ -52,6 +52,9 @@ pub(crate) fn create(
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),
+                validity_shift: 0,
+                arrival: Default::default(),
+                is_partial: false,
                 validity_stamp: Some(now.timeline),
             };
             directory::put(pages, address, &listing)?;

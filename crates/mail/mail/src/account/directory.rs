@@ -19,7 +19,7 @@ impl Listing {
 
     pub fn incarnation(&self, timeline: Epoch) -> Incarnation {
         Incarnation {
-            timeline,
+            timeline: self.arrival.timeline(timeline),
             inbox: self.inbox,
             created_in: self.timeline,
             password_changes: self.password_changes,
@@ -29,24 +29,34 @@ impl Listing {
 }
 
 /// A session from before a forced activation may know UIDs that now name other messages.
-pub(crate) fn check_timeline(request: &Request, timeline: Epoch) -> Result<()> {
-    match request.incarnation {
-        Some(meant) if meant.timeline != timeline => Err(Refusal::NewTimeline.into()),
-        _ => Ok(()),
+pub(crate) fn check_timeline(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    timeline: Epoch,
+) -> Result<()> {
+    // An account that has moved here is still in the timeline of its source.
+    if let Some(meant) = request.incarnation.filter(|it| it.timeline != timeline)
+        && find(pages, &request.account)?
+            .is_none_or(|it| it.arrival.timeline(timeline) != meant.timeline)
+    {
+        return Err(Refusal::NewTimeline.into());
     }
+    Ok(())
 }
 
 /// Gives the listing, if it had to be read for that.
 pub(crate) fn check_incarnation(
     pages: &mut dyn ReadPages,
     request: &Request,
+    timeline: Epoch,
 ) -> Result<Option<Listing>> {
     let Some(meant) = request.incarnation else {
         return Ok(None);
     };
     let listing = require(pages, &request.account)?;
-    match listing.incarnation(meant.timeline) {
+    match listing.incarnation(timeline) {
         current if current == meant => Ok(Some(listing)),
+        current if current.timeline != meant.timeline => Err(Refusal::NewTimeline.into()),
         current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
         _ if listing.access.is_suspended => Err(Refusal::Suspended.into()),
         _ => Err(Refusal::PasswordChanged.into()),
@@ -69,18 +79,25 @@ pub(crate) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()
     records::delete(pages, TREE, key(address))
 }
 
+/// It leaves out the accounts of slots that are arriving or have left.
 pub(crate) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result<Vec<Address>> {
     let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
     let range = KeyRange::new((start, Bound::Unbounded));
-    let keys = records::keys(pages, TREE, range, MAX_LISTED)?;
-    keys.iter().map(|key| parse_key(key)).collect()
+    let is_own = crate::handover::table::own_accounts(pages)?;
+    let (mut cursor, mut found) = (TREE.forward(range), Vec::new());
+    while found.len() < MAX_LISTED
+        && let Some((key, _)) = cursor.next(pages)?
+    {
+        found.extend(Some(parse_key(key)?).filter(&is_own));
+    }
+    Ok(found)
 }
 
 pub(crate) fn parse(key: &[u8], value: &[u8]) -> Result<(Address, Listing)> {
     Ok((parse_key(key)?, records::decode(key, value)?))
 }
 
-fn parse_key(key: &[u8]) -> Result<Address> {
+pub(crate) fn parse_key(key: &[u8]) -> Result<Address> {
     let address = str::from_utf8(key).ok().and_then(|text| text.parse().ok());
     address.ok_or_else(|| Stop::broken("the directory lists something that is no address"))
 }

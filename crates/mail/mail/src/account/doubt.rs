@@ -44,6 +44,9 @@ pub(crate) fn may_lack_history(
     listing: &Listing,
     timeline: Epoch,
 ) -> Result<bool> {
+    if let Some(at_source) = listing.arrival.may_lack_history {
+        return Ok(at_source || listing.arrival.arrived_in != timeline);
+    }
     let is_early = |last: FolderId| listing.inbox.0 <= last.0;
     Ok(listing.timeline != timeline || confirmed(pages, timeline)?.is_none_or(is_early))
 }

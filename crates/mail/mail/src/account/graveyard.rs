@@ -7,6 +7,8 @@
 //! 2, address     what `former` remembers of the last of that address
 //! 8              the seconds that the database has been served, as `transfer::expiry` counts them
 //! 9, hour u64, address   (empty) an account with hidden mail that is due by then
+//! 16             the table of slots, once more: see `handover::table`
+//! 17             see `stamping`
 //! 21 and 22      see `outbox::schedule`
 //! ```
 
@@ -26,7 +28,7 @@ use crate::{Address, FolderId};
 pub(crate) const TREE: Tree = Tree::fixed(2);
 pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
-const FORMER: u8 = 2;
+pub(crate) const FORMER: u8 = 2;
 pub(crate) const SERVED: &[u8] = &[8];
 pub(crate) const DUE: u8 = 9;
 const MAX_GRAVES_AT_ONCE: usize = 256;
@@ -44,6 +46,15 @@ pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
 pub(crate) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
     Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
+}
+
+/// For slots that come from a database whose [`highest_forgotten`] is that.
+pub(crate) fn raise_forgotten(pages: &mut dyn WritePages, forgotten: FolderId) -> Result<()> {
+    if forgotten.0 <= highest_forgotten(pages)?.0 {
+        return Ok(());
+    }
+    let (folder, forgotten) = (highest_folder(pages)?, Some(forgotten));
+    records::put(pages, TREE, HIGHEST_FOLDER, &Highest { folder, forgotten })
 }
 
 /// Keeps the highest id among the receipts too, in case its page here is lost.

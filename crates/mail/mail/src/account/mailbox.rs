@@ -14,6 +14,7 @@ pub(crate) struct Mailbox<'a> {
     pub address: &'a Address,
     pub quota_bytes: Option<u64>,
     pub inbox: FolderId,
+    pub arrival: crate::schema::Arrival,
     /// Absent until the first change. Until then the mailbox is just an empty INBOX.
     pub tree: Option<Tree>,
     /// Whoever changes it calls [`Mailbox::save`].
@@ -120,6 +121,7 @@ impl<'a> Mailbox<'a> {
             address,
             quota_bytes: listing.account.quota_bytes,
             inbox: listing.inbox,
+            arrival: listing.arrival,
             tree,
             header,
             shows_closed_folders: false,

@@ -11,4 +11,5 @@ pub(crate) mod limits;
 pub(crate) mod mailbox;
 pub(crate) mod scripts;
 pub(crate) mod sendings;
+pub(crate) mod stamping;
 pub(crate) mod subscriptions;

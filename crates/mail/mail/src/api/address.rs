@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_ADDRESS_BYTES: usize = 320;
+const ANYONE: &str = "anyone@invalid";
 const PUNYCODE_PREFIX: &str = "xn--";
 /// The signs for kelvin, angstrom and ohm. In lower case they are ordinary letters, so an address
 /// that another system holds to be new would name an existing account here.
@@ -29,6 +30,15 @@ pub struct AccountKey(pub u64);
 pub struct BadAddress;
 
 impl Address {
+    /// For a request about a whole database.
+    pub fn anyone() -> Self {
+        Self(ANYONE.to_owned())
+    }
+
+    pub(crate) fn is_anyone(&self) -> bool {
+        self.0 == ANYONE
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

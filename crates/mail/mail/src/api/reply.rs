@@ -89,6 +89,8 @@ pub enum Answer {
     Namespace(Namespace),
     Hidden(Vec<HiddenMessage>),
     Level(u64),
+    Slots(Box<SlotReport>),
+    Exported(Exported),
 }
 
 /// What has become of an account that existed at some time.
@@ -251,6 +253,16 @@ pub enum Refusal {
     /// change, which has got further meanwhile. Send it again.
     #[error("the mailbox is busy with a long change")]
     Behind,
+    /// Never reaches a session. No sending of the call has run in this database, or ever will.
+    #[error("the account is in another database")]
+    Moved {
+        slots: SlotRange,
+        /// Absent if this database has never heard whose they are.
+        to: Option<candor_disk::DatabaseId>,
+    },
+    /// Only for a mover, which must look again at how things stand.
+    #[error("the handover has been overtaken")]
+    StaleHandover,
 }
 
 impl Refusal {
@@ -267,6 +279,8 @@ impl Refusal {
                 | Self::NotBegun
                 | Self::FoundNoRoom
                 | Self::Behind
+                | Self::Moved { .. }
+                | Self::StaleHandover
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

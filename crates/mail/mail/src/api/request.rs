@@ -9,7 +9,7 @@ use super::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// For requests about a whole database, any address of that database.
+    /// For requests about a whole database, [`Address::anyone`].
     pub account: Address,
     /// If present and no longer current, the answer is `NoSuchAccount`, `PasswordChanged`,
     /// `Suspended` or `NewTimeline`.
@@ -131,6 +131,10 @@ pub enum Query {
     HiddenContent { id: HiddenId, offset: u64 },
     /// `Level`: the database's format level.
     Level,
+    /// `Slots`.
+    Slots,
+    /// `Exported`.
+    Export(Export),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -239,6 +243,8 @@ pub enum Change {
     SetNamespace(Namespace),
     /// `Done`. Raises the database's format level, unless it is that high already.
     RaiseLevel { to: u64 },
+    /// `Done`, or the refusal `StaleHandover`. It holds only in that timeline of the database.
+    Handover(Epoch, HandoverStep),
 }
 
 impl Change {
@@ -271,6 +277,7 @@ impl Change {
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
+            | Self::Handover(..)
             | Self::ConfirmAccounts
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }

@@ -11,6 +11,7 @@ mod load;
 mod long_waits;
 mod shares;
 mod sizes;
+mod slots;
 mod steps;
 mod stopwatch;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use load::{Load, MAX_CALLS};
 pub use shares::NodeShares;
 use shares::Shares;
 use sizes::change_bytes;
+pub use slots::HasGrown;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
@@ -89,6 +91,7 @@ pub struct Database {
     /// Long changes that were answered `Advancing`, and have not been asked for again.
     unattended: BTreeSet<JobId>,
     late_changes: LateChanges,
+    slots: slots::KnownSlots,
     quarantine: Quarantine,
     claims: Claims,
     upkeep: Upkeep,
@@ -116,6 +119,7 @@ impl Database {
             awaiting_quarantine: BTreeSet::new(),
             unattended: BTreeSet::new(),
             late_changes: LateChanges::default(),
+            slots: Default::default(),
             quarantine: Quarantine::default(),
             claims: Claims::default(),
             upkeep: Upkeep::default(),
@@ -261,6 +265,7 @@ impl Database {
         }
         self.ready.clear();
         self.shares.restart();
+        self.slots.restart();
         self.awaiting_commit.clear();
         self.changing.clear();
         self.awaiting_proof.clear();

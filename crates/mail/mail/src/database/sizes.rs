@@ -17,6 +17,7 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             step: crate::OutboxStep::Return { notice: message },
             ..
         } => message.last_piece.len() + message.structure.len(),
+        Change::Handover(_, step) => step.bytes(),
         Change::Transfer { step, .. } => step.size().1,
         _ => 0,
     }
@@ -30,6 +31,7 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
             script: Some(source),
             ..
         } => source.len(),
+        Answer::Exported(found) => found.bytes(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Folders(folders) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())

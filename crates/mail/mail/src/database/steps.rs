@@ -17,21 +17,21 @@ use crate::request;
 use crate::{Change, CommitPoint, Operation, Refusal, Step};
 
 /// What the steps of one run know about it.
-struct Attempt {
-    id: JobId,
+pub(super) struct Attempt {
+    pub id: JobId,
     now: Duration,
-    time: Time,
+    pub time: Time,
     /// Where the log ended before it.
-    start: Position,
+    pub start: Position,
     /// The job has waited for its account's share.
     has_waited: bool,
     is_quarantined: bool,
     /// What it has read or written must be committed before the job goes on.
-    awaits_commit: bool,
+    pub awaits_commit: bool,
 }
 
 /// The job's next stage, or why it has none. `None` if the job now waits in a queue.
-type Outcome = Option<Result<Stage>>;
+pub(super) type Outcome = Option<Result<Stage>>;
 
 /// Borrows only the jobs, so that the database's other fields stay free.
 macro_rules! job {
@@ -91,12 +91,12 @@ impl Database {
         let job = job!(self, attempt);
         match (&job.stage, &job.call.request.operation) {
             (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
-            (Stage::Run, Operation::Query(_)) => self.query(attempt),
+            (Stage::Run, Operation::Query(_)) => self.run_if_served(attempt, Self::query),
             _ if !self.quarantine.is_loaded() => {
                 self.awaiting_quarantine.insert(attempt.id);
                 None
             }
-            (Stage::Run, Operation::Change(_)) => self.change(attempt),
+            (Stage::Run, Operation::Change(_)) => self.run_if_served(attempt, Self::change),
             (Stage::Resume, _) => self.resume(attempt),
             // Run again afterwards: the receipt gives the answer, and another copy may have won.
             (Stage::RecordRefusal(refusal), _) => {

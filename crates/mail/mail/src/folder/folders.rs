@@ -147,7 +147,7 @@ impl Mailbox<'_> {
         };
         let first_unseen = self.first_marked(pages, &folder, Mark::Unseen);
         let uids = self.marked(pages, &folder, Mark::Present, marks::ALL);
-        let heeding = folder.heeding(skips).unwrap_or(folder);
+        let heeding = folder.heeding(self.arrival.skips(skips)).unwrap_or(folder);
         Ok(Opened {
             folder: folder.describe(canonical_name(name)),
             uids: uids?,

@@ -2,7 +2,7 @@
 //!
 //! An account counts its values up in `Header::last_folder`, and each folder stores its own: its id,
 //! or what a rename or a transfer gave it. They are *stamped* with the timeline in which the account
-//! was created, and there they are shown as they are.
+//! was created, and there they are shown as they are. A move to another database stamps them anew.
 //!
 //! A new timeline may give up UIDs and MODSEQs that clients have seen, and with them any record of
 //! the values that were given out. So a value is shown raised by as much as the timeline's [`lift`]
@@ -37,11 +37,18 @@ impl Listing {
         UidValidity(shown.0.wrapping_sub(self.shift(timeline)))
     }
 
+    /// From now on the timeline `to` shows the values that `from` has shown.
+    pub fn restamp(&mut self, from: Epoch, to: Epoch) {
+        (self.validity_shift, self.validity_stamp) = (self.shift(from), Some(to));
+    }
+
     fn shift(&self, timeline: Epoch) -> u32 {
         match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,
-            Some(stamp) => lift(timeline).wrapping_sub(lift(stamp)),
-            // An account of level 1 keeps the rule by which its values have been shown so far.
+            Some(stamp) => {
+                (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(lift(stamp))
+            }
+            // The rule of level 1, which holds until `stamping` has reached the account.
             None if self.timeline == timeline => 0,
             None => timeline.0.wrapping_sub(self.inbox.0),
         }
@@ -61,9 +68,6 @@ pub(crate) fn update(
     timeline: Epoch,
     answer: &mut Answer,
 ) -> Result<()> {
-    if timeline == Epoch(0) {
-        return Ok(());
-    }
     let originals = match answer {
         Answer::Folder(folder) => vec![&mut folder.uid_validity],
         Answer::Folders(folders) => folders.iter_mut().map(|it| &mut it.uid_validity).collect(),

@@ -71,7 +71,10 @@ pub(super) fn check(pages: &mut dyn ReadPages, leaks: Leaks) -> Result<()> {
     let mut cursor = directory::TREE.forward(KeyRange::all());
     while let Some((key, value)) = cursor.next(pages)? {
         let (address, listing) = directory::parse(key, value)?;
-        accounts.extend(listing.root.map(|root| (address, Tree::at(root))));
+        match listing.is_partial {
+            true => trees.extend(listing.root.map(Tree::at)),
+            false => accounts.extend(listing.root.map(|root| (address, Tree::at(root)))),
+        }
     }
     trees.extend(accounts.iter().map(|&(_, tree)| tree));
     check_ownership(pages, &trees, leaks)?;

@@ -20,6 +20,15 @@ pub(crate) struct Time {
 }
 
 impl Time {
+    pub fn tenure(self) -> crate::Tenure {
+        crate::Tenure {
+            timeline: self.timeline,
+            epoch: self.epoch,
+            served_seconds: self.served_seconds,
+            skips: self.skips,
+        }
+    }
+
     /// Never goes back, whichever copy is active.
     pub fn stamp(self) -> u64 {
         (u64::from(self.epoch.0) << SECOND_BITS) | self.served_seconds.min(MAX_SECONDS)

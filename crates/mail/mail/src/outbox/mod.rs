@@ -61,7 +61,7 @@ impl Mailbox<'_> {
             bytes: it.bytes,
             date: it.entry().date,
             is_filed: it.is_filed,
-            is_from_earlier_timeline: it.timeline != timeline,
+            is_from_earlier_timeline: it.timeline != self.arrival.timeline(timeline),
             redirect: it.redirect,
         });
         Ok(listed.collect())
@@ -112,7 +112,7 @@ impl Mailbox<'_> {
                 bytes: entry.bytes,
                 structure_bytes: entry.structure_bytes,
                 arrived_unix_seconds: entry.date.unix_seconds as u64,
-                timeline,
+                timeline: self.arrival.timeline(timeline),
             };
             records::put(pages, tree, &keys::outbox(redirect.id), &queued)?;
             schedule::add(pages, &queued.due(self.address))?;

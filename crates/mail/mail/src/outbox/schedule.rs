@@ -69,6 +69,16 @@ pub(crate) fn remove(pages: &mut dyn WritePages, due: &DueRedirect) -> Result<()
     Ok(())
 }
 
+/// For an account that leaves the database. Nobody would come back for its entries.
+pub(crate) fn remove_all_of(pages: &mut dyn WritePages, account: &Address) -> Result<()> {
+    for key in records::keys(pages, TREE, KeyRange::prefix(&[DUE]), usize::MAX)? {
+        if key.ends_with(account.as_str().as_bytes()) && parse(&key)?.account == *account {
+            TREE.delete(pages, &key)?;
+        }
+    }
+    Ok(())
+}
+
 /// Or it will, once it has been rebuilt.
 pub(crate) fn has(pages: &mut dyn ReadPages, due: &DueRedirect) -> Result<bool> {
     Ok(TREE.get(pages, &key(due))?.is_some()
@@ -83,12 +93,14 @@ pub(crate) fn list(
 ) -> Result<Vec<DueRedirect>> {
     let start = after.map_or(vec![DUE], key);
     let range = KeyRange::new((Bound::Excluded(&start[..]), Bound::Excluded(REBUILT_TO)));
-    let keys = records::keys(pages, TREE, range, MAX_LISTED)?;
-    let mut found = keys
-        .iter()
-        .map(|key| parse(key))
-        .collect::<Result<Vec<_>>>()?;
-    found.retain(|it| it.unix_seconds <= unix_seconds);
+    let is_own = crate::handover::table::own_accounts(pages)?;
+    let (mut cursor, mut found) = (TREE.forward(range), Vec::new());
+    while found.len() < MAX_LISTED
+        && let Some(due) = cursor.next(pages)?.map(|it| parse(it.0)).transpose()?
+        && due.unix_seconds <= unix_seconds
+    {
+        found.extend(is_own(&due.account).then_some(due));
+    }
     Ok(found)
 }
 

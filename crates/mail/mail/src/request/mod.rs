@@ -7,7 +7,7 @@ use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, directory, doubt, former, graveyard, scripts};
+use crate::account::{accounts, directory, doubt, former, graveyard, scripts, stamping};
 use crate::folder::marks;
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop, Stride, Time, meter};
@@ -15,7 +15,7 @@ use crate::message::{fetch, uploads};
 use crate::quarantine::{giving_up, ledger};
 use crate::schema::{Advance, Batch, Edit, Header, Plan, Receipt, Task, level};
 use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
-use crate::{long_change, outbox, transfer};
+use crate::{SlotReport, handover, long_change, outbox, transfer};
 use replies::{repeat, reply};
 
 pub(crate) fn query(
@@ -26,8 +26,8 @@ pub(crate) fn query(
     skips: u64,
     is_quarantined: bool,
 ) -> Result<Reply> {
-    directory::check_timeline(request, timeline)?;
-    let listing = directory::check_incarnation(pages, request)?;
+    directory::check_timeline(pages, request, timeline)?;
+    let listing = directory::check_incarnation(pages, request, timeline)?;
     let address = &request.account;
     let mut opened = None;
     let salvaging = match query {
@@ -90,6 +90,10 @@ pub(crate) fn query(
             Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
         }
         Query::Quarantined => Answer::Quarantined(is_quarantined),
+        Query::Slots => {
+            Answer::Slots(SlotReport::new(handover::table::read(pages)?, timeline, skips).into())
+        }
+        Query::Export(_) => return Err(Stop::invalid("only a running database exports")),
         Query::Level => Answer::Level(level::of(pages)?),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
@@ -168,7 +172,7 @@ pub(crate) fn change(
     stride: Stride,
     is_quarantined: bool,
 ) -> Result<Option<Reply>> {
-    directory::check_timeline(&call.request, now.timeline)?;
+    directory::check_timeline(pages, &call.request, now.timeline)?;
     let answer = match receipts::find(pages, call.id)? {
         Some(Receipt::Answered(effect)) => {
             return repeat(pages, &call.request, now.timeline, effect.into()).map(Some);
@@ -181,7 +185,7 @@ pub(crate) fn change(
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;
             // The account may have been deleted under the change, and made again.
-            directory::check_incarnation(pages, &call.request)?;
+            directory::check_incarnation(pages, &call.request, now.timeline)?;
             return Err(Stop::broken("a long change has ended with no answer"));
         }
         // New accounts have nothing to do with the address that brought them here.
@@ -258,7 +262,9 @@ pub(crate) fn tidy(
     now: Time,
     is_fenced: &dyn Fn(PageId) -> bool,
 ) -> Result<Progress> {
-    if outbox::schedule::rebuild(pages, is_fenced)? == Progress::More {
+    if outbox::schedule::rebuild(pages, is_fenced)? == Progress::More
+        || stamping::step(pages, now)? == Progress::More
+    {
         return Ok(Progress::More);
     }
     let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
@@ -280,20 +286,18 @@ fn apply(
     stride: Stride,
     is_quarantined: bool,
 ) -> Result<Option<Answer>> {
-    let listing = directory::check_incarnation(pages, &call.request)?;
+    let listing = directory::check_incarnation(pages, &call.request, now.timeline)?;
     let address = &call.request.account;
     // A transfer brings its source's numbers. What a restore puts back gets new ones.
-    let skips = match change {
-        Change::Transfer { step, .. }
-            if !matches!(step, crate::Step::PutBack { .. } | crate::Step::Unhide(_)) =>
-        {
-            0
+    let heeds_skips = match change {
+        Change::Transfer { step, .. } => {
+            matches!(step, crate::Step::PutBack { .. } | crate::Step::Unhide(_))
         }
-        _ => now.skips,
+        _ => true,
     };
     let open = |pages: &mut dyn WritePages| {
         Mailbox::open_with(pages, address, listing.as_ref()).map(|mut mailbox| {
-            mailbox.skips = skips;
+            mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
             mailbox
         })
     };
@@ -305,7 +309,11 @@ fn apply(
             let created = accounts::create(pages, new, now)?;
             return Ok(Some(Answer::Created(created)));
         }
-        &Change::RaiseLevel { to } => level::raise(pages, to)?,
+        &Change::RaiseLevel { to } => {
+            stamping::begin(pages, to)?;
+            level::raise(pages, to)?;
+        }
+        Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,

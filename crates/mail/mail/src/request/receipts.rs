@@ -10,6 +10,7 @@
 //! 5                                 the timeline whose accounts were confirmed: see `doubt`
 //! 6                                 the graveyard's highest FolderId, once more
 //! 7                                 the database's level: see `schema::level`
+//! 16                                the table of slots: see `handover::table`
 //! ```
 
 use candor_replica::NodeId;

@@ -33,13 +33,20 @@ pub(crate) fn repeat(
     pages: &mut dyn ReadPages,
     request: &Request,
     timeline: Epoch,
-    mut answer: Answer,
+    answer: Answer,
 ) -> Result<Reply> {
     match reply(pages, request, None, timeline, answer.clone()) {
-        Err(Stop::Refused(Refusal::Unavailable)) => {
-            validity::update(pages, &request.account, timeline, &mut answer)?;
-            Ok(Reply::new(answer, None))
-        }
+        Err(Stop::Refused(Refusal::Unavailable)) => without_news(pages, request, timeline, answer),
         reply => reply,
     }
+}
+
+pub(crate) fn without_news(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    timeline: Epoch,
+    mut answer: Answer,
+) -> Result<Reply> {
+    validity::update(pages, &request.account, timeline, &mut answer)?;
+    Ok(Reply::new(answer, None))
 }

@@ -72,6 +72,7 @@ pub(crate) enum Reason {
     OverQuota,
     Invalid(String),
     OverLimit(String),
+    Moved(crate::SlotRange, Option<candor_disk::DatabaseId>),
 }
 
 variants!(Receipt {
@@ -105,6 +106,7 @@ variants!(Reason {
     9 => OverQuota,
     10 => Invalid(1 => why),
     11 => OverLimit(1 => why),
+    30 => Moved(1 => slots, 2 => to),
 });
 
 variants!(ScriptRefusal {
@@ -150,6 +152,7 @@ impl Receipt {
     pub fn of_refusal(refusal: Refusal) -> Result<Self> {
         Ok(Self::Refused(match refusal {
             Refusal::NoRoom => Reason::NoRoom,
+            Refusal::Moved { slots, to } => Reason::Moved(slots, to),
             Refusal::NoSuchAccount => Reason::NoSuchAccount,
             Refusal::PasswordChanged => Reason::PasswordChanged,
             Refusal::Suspended => Reason::Suspended,
@@ -189,6 +192,7 @@ impl From<Reason> for Refusal {
     fn from(reason: Reason) -> Self {
         match reason {
             Reason::NoRoom => Self::FoundNoRoom,
+            Reason::Moved(slots, to) => Self::Moved { slots, to },
             Reason::NoSuchAccount => Self::NoSuchAccount,
             Reason::PasswordChanged => Self::PasswordChanged,
             Reason::Suspended => Self::Suspended,

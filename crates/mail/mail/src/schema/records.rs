@@ -198,3 +198,8 @@ fn spill_key(key: &[u8]) -> Vec<u8> {
 pub(crate) fn decode<T: Stored>(key: &[u8], bytes: &[u8]) -> Result<T> {
     T::decode(bytes).map_err(|error| Stop::Broken(format!("record {key:02x?} {error}")))
 }
+
+/// The record that has none of its fields.
+pub(crate) fn blank<T: Stored>() -> Result<T> {
+    decode(&[], TAGGED)
+}

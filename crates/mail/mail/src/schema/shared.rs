@@ -17,8 +17,13 @@ record! {
         /// The one in which the account was created.
         5 => timeline: Epoch,
         6 => access: Access,
-        /// The timeline in which its UIDVALIDITYs are shown as they are stored. See `validity`.
+        /// The timeline in which its UIDVALIDITYs are not lifted. See `validity`.
         7 => validity_stamp: Option<Epoch>,
+        /// What is added to them there. It and the next two are of level 3.
+        30 => validity_shift: u32,
+        31 => arrival: super::Arrival,
+        /// A mover has copied only some of its tree. Nothing else of this listing counts.
+        32 => is_partial: bool,
         10 => namespace: Namespace,
     }
 

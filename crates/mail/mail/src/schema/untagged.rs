@@ -167,6 +167,9 @@ layouts! {
                 ACCESS_MARK => from.access(),
                 _ => Err(Unreadable::Malformed),
             })?.unwrap_or_default(),
+            validity_shift: 0,
+            arrival: Default::default(),
+            is_partial: false,
             validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
             namespace: crate::Namespace::PLAIN,
         }

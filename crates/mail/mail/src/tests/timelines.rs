@@ -70,32 +70,61 @@ fn every_timeline_shows_higher_values_than_all_before_it_under_any_clocks() {
     }
 }
 
-/// Gives the UIDVALIDITY of an account of level 1 before and after a forced activation.
-fn force_on_unstamped(added_at: u64, epoch: Epoch) -> (u32, u32) {
-    let (mut lone, ann) = (Lone::new(CACHE_BYTES), address(ANN));
+/// A database at level 2, whose accounts an earlier release added at that time. Ann's is the last.
+fn with_unstamped_accounts(added_at: u64) -> Lone {
+    let mut lone = Lone::new(CACHE_BYTES);
     lone.unix_seconds = added_at;
-    lone.must(ANN, create_accounts([ANN]));
+    let others = (0..300).map(|it| format!("a{it}@example.org"));
+    lone.must(ANN, create_accounts(others.chain([ANN.into()])));
     let aged = lone.write(|pages| {
-        let mut listing = directory::require(pages, &ann)?;
-        listing.validity_stamp = None;
-        directory::put(pages, &ann, &listing)
+        for address in directory::list(pages, None)? {
+            let mut listing = directory::require(pages, &address)?;
+            listing.validity_stamp = None;
+            directory::put(pages, &address, &listing)?;
+        }
+        crate::schema::level::set(pages, 2)
     });
     aged.unwrap();
-    let before = lone.validity(INBOX).0;
-    lone.lead_in(epoch);
-    (before, lone.validity(INBOX).0)
+    lone
+}
+
+/// No value that is shown may change by it.
+fn finish_upgrade(lone: &mut Lone) {
+    let before = lone.validity(INBOX);
+    lone.must(ANN, Change::RaiseLevel { to: 3 });
+    lone.tidy();
+    assert_eq!(lone.validity(INBOX), before);
 }
 
 #[test]
 fn an_account_of_level_1_still_counts_from_the_timelines_first_epoch() {
-    let found = force_on_unstamped(1_700_000_000, Epoch(1_710_000_000));
-    assert_eq!(found, (1_700_000_000, 1_710_000_000));
+    let mut lone = with_unstamped_accounts(1_700_000_000);
+    assert_eq!(lone.validity(INBOX).0, 1_700_000_000);
+    lone.lead_in(Epoch(1_710_000_000));
+    assert_eq!(lone.validity(INBOX).0, 1_710_000_000);
+    finish_upgrade(&mut lone);
+    lone.lead_in(Epoch(1_720_000_000));
+    assert!(lone.validity(INBOX).0 > 1_710_000_000);
 }
 
-// Known issue, expected to fail: another rule would change what that release has shown.
 #[test]
-#[should_panic(expected = "its UIDVALIDITY fell")]
 fn a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added_at_level_1() {
-    let (before, after) = force_on_unstamped(3_000_000_000, Epoch(1_710_000_000));
-    assert!(after > before, "its UIDVALIDITY fell");
+    let mut lone = with_unstamped_accounts(3_000_000_000);
+    finish_upgrade(&mut lone);
+    let before = lone.validity(INBOX).0;
+    lone.lead_in(Epoch(1_710_000_000));
+    assert!(lone.validity(INBOX).0 > before, "its UIDVALIDITY fell");
+}
+
+#[test]
+fn an_account_of_level_1_whose_deletion_is_undone_is_above_the_one_that_followed_it() {
+    let [mut given_up, mut kept] = [1_710_000_000, 1_720_000_000].map(|epoch| {
+        let mut lone = with_unstamped_accounts(1_700_000_000);
+        finish_upgrade(&mut lone);
+        lone.lead_in(Epoch(epoch));
+        lone
+    });
+    given_up.must(ANN, Change::DeleteAccount);
+    given_up.must(ANN, create_accounts([ANN]));
+    assert!(kept.validity(INBOX).0 > given_up.validity(INBOX).0);
 }

@@ -14,7 +14,8 @@ use crate::account::graveyard::{DUE, SERVED, TREE};
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Served, records};
+use crate::schema::keys::HIDDEN;
+use crate::schema::{Arrival, Served, records};
 use crate::transfer::hidden;
 use crate::{Address, HIDDEN_DAYS, HiddenId};
 
@@ -35,15 +36,44 @@ impl Served {
     }
 }
 
-/// Returns when the mail that the account hides now is due.
+pub(crate) fn served_seconds(pages: &mut dyn ReadPages, now: Time) -> Result<u64> {
+    Ok(Served::read(pages)?.until(now).seconds)
+}
+
+/// Returns when the mail that the account hides now is due, by the database's count.
 pub(crate) fn schedule(pages: &mut dyn WritePages, address: &Address, now: Time) -> Result<u64> {
+    let due = served_seconds(pages, now)?.saturating_add(HIDDEN_SECONDS);
+    schedule_at(pages, address, due, now).map(|_| due)
+}
+
+/// For an account that has come from another database, with the mail that it had hidden there.
+pub(crate) fn schedule_again(
+    pages: &mut dyn WritePages,
+    (address, tree): (&Address, Tree),
+    arrival: Arrival,
+    now: Time,
+) -> Result<()> {
+    let mut range = hidden::all();
+    while let Some(key) = records::first_key(pages, tree, range)? {
+        let due = HiddenId::parse(&key)?.due;
+        let covered = schedule_at(pages, address, arrival.served_seconds_of_database(due), now)?;
+        let Some(next) = arrival.served_seconds(covered).max(due).checked_add(1) else {
+            break;
+        };
+        let start = [&[HIDDEN][..], &next.to_be_bytes()].concat();
+        range = KeyRange::new(&start[..]..&[HIDDEN + 1][..]);
+    }
+    Ok(())
+}
+
+/// Returns when the account will be looked at, which is `due` or up to an hour later.
+fn schedule_at(pages: &mut dyn WritePages, address: &Address, due: u64, now: Time) -> Result<u64> {
     let served = Served::read(pages)?.until(now);
     records::put(pages, TREE, SERVED, &served)?;
-    let due = served.seconds.saturating_add(HIDDEN_SECONDS);
     let hour = due.div_ceil(EXPIRY_INTERVAL.as_secs());
     let key = [&[DUE][..], &hour.to_be_bytes(), address.as_str().as_bytes()].concat();
     TREE.put(pages, &key, &[])?;
-    Ok(due)
+    Ok(hour.saturating_mul(EXPIRY_INTERVAL.as_secs()))
 }
 
 pub(crate) fn seconds_until(pages: &mut dyn ReadPages, due: u64) -> Result<u64> {
@@ -70,7 +100,9 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
         while !pages.is_spent() {
             pages.charge(CHANGE_WORK);
             match unless_damaged(oldest(pages, &address))? {
-                Some(Some((tree, id))) if id.due <= served.seconds => {
+                Some(Some((tree, id, arrival)))
+                    if id.due <= arrival.served_seconds(served.seconds) =>
+                {
                     hidden::destroy(pages, tree, id)?;
                 }
                 Some(_) => {
@@ -88,10 +120,15 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     })
 }
 
-fn oldest(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<(Tree, HiddenId)>> {
-    let Some(root) = directory::find(pages, address)?.and_then(|it| it.root) else {
+fn oldest(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+) -> Result<Option<(Tree, HiddenId, Arrival)>> {
+    let listing = directory::find(pages, address)?;
+    let Some((tree, arrival)) = listing.and_then(|it| Some((Tree::at(it.root?), it.arrival)))
+    else {
         return Ok(None);
     };
-    let key = records::first_key(pages, Tree::at(root), hidden::all())?;
-    (key.map(|key| Ok((Tree::at(root), HiddenId::parse(&key)?)))).transpose()
+    let key = records::first_key(pages, tree, hidden::all())?;
+    (key.map(|key| Ok((tree, HiddenId::parse(&key)?, arrival)))).transpose()
 }

@@ -64,6 +64,7 @@ impl Transfer<'_, '_> {
         let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
         let (tree, name) = (self.mailbox.tree()?, names::new_name(name)?);
         let due = expiry::schedule(pages, self.address, self.now)?;
+        let due = self.mailbox.arrival.served_seconds(due);
         let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
         for &uid in uids {
             if let Some(entry) = self.find(pages, &folder, uid)? {
@@ -119,7 +120,10 @@ impl Mailbox<'_> {
                 flags: entry.flags,
                 date: entry.date,
                 bytes: entry.bytes,
-                seconds_left: expiry::seconds_until(pages, id.due)?,
+                seconds_left: expiry::seconds_until(
+                    pages,
+                    self.arrival.served_seconds_of_database(id.due),
+                )?,
             });
         }
         Ok(listed)

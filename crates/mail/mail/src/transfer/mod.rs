@@ -171,7 +171,8 @@ impl Transfer<'_, '_> {
             _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
         };
         Past::edit(pages, tree, |it| {
-            it.timeline.get_or_insert(self.now.timeline);
+            it.timeline
+                .get_or_insert(self.mailbox.arrival.timeline(self.now.timeline));
             it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
             if before.origin.is_none() && before.uid_next > Uid(1) {
                 it.spent.insert(crate::folder::validity::original(&before));
@@ -212,7 +213,8 @@ impl Transfer<'_, '_> {
         validity: UidValidity,
         is_vouched_for: bool,
     ) -> Result<bool> {
-        let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.now.timeline);
+        let own = Past::read(pages, self.mailbox.tree()?)?
+            .spent_in(self.mailbox.arrival.timeline(self.now.timeline));
         let former = former::spent(pages, self.address)?;
         let listing = directory::require(pages, self.address)?;
         let is_doubtful = own.is_doubtful

@@ -60,7 +60,7 @@ impl Mailbox<'_> {
                 Err(Stop::Refused(Refusal::NoSuchFolder)) => continue,
                 folder => folder?,
             };
-            let heeding = folder.heeding(skips)?;
+            let heeding = folder.heeding(self.arrival.skips(skips))?;
             origins.push(FolderOrigin {
                 resumes_at: (heeding.next_uid(), heeding.highest_modseq),
                 transfer: self.transferred(pages, &folder)?,

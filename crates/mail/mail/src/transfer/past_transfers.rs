@@ -45,7 +45,7 @@ impl Spent {
             return Ok(());
         };
         let mut read = || {
-            let spent = Past::read(pages, tree)?.spent_in(timeline);
+            let spent = Past::read(pages, tree)?.spent_in(listing.arrival.timeline(timeline));
             self.is_all |= spent.is_all;
             self.is_doubtful |= spent.is_doubtful;
             spent.listed.into_iter().for_each(|it| self.insert(it));

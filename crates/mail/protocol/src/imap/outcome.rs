@@ -88,6 +88,8 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::NotBegun
         | Refusal::FoundNoRoom
         | Refusal::Behind
+        | Refusal::Moved { .. }
+        | Refusal::StaleHandover
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

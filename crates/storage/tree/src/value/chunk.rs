@@ -49,7 +49,7 @@ impl Chunk {
         self.extents.iter().flat_map(|extent| extent.pages())
     }
 
-    fn decode(prefix: &[u8], (key, stored): Entry) -> Option<Self> {
+    pub fn decode(prefix: &[u8], (key, stored): Entry) -> Option<Self> {
         let offset = u64::from_be_bytes(key.strip_prefix(prefix)?.try_into().ok()?);
         offset.checked_add(CHUNK_BYTES as u64)?;
         match stored.split_first()? {

@@ -10,6 +10,7 @@
 //! to a listed draft, so none is leaked.
 
 mod chunk;
+mod copy;
 mod drafts;
 mod read;
 

@@ -254,6 +254,10 @@ impl LateChanges {
         *self.last_change.get(slot(account)).unwrap_or(&self.start)
     }
 
+    pub fn note_change_of_all(&mut self, end: Position) {
+        self.last_change = vec![end; SLOTS];
+    }
+
     fn note_change(&mut self, account: AccountKey, end: Position) {
         self.last_change.resize(SLOTS, self.start);
         self.last_change[slot(account)] = end;

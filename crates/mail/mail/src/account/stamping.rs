@@ -1,0 +1,53 @@
+//! Gives the accounts of level 1 a stamp, so that their UIDVALIDITYs rise like all others'.
+//!
+//! Without one they count from each new timeline's first epoch, which may lie below them. Apps may
+//! have seen what that gave in the present timeline, so only a record can say where that rule ends.
+//! Raising the level starts one walk through the directory.
+
+use candor_store::WritePages;
+use candor_tree::Progress;
+
+use crate::account::directory;
+use crate::account::graveyard::TREE;
+use crate::job::stop::unless_damaged;
+use crate::job::{Result, Time};
+use crate::schema::level;
+
+const STAMPING_LEVEL: u64 = 3;
+/// In the graveyard, during the walk: the last address that it has passed, if any.
+const STAMPED_TO: &[u8] = &[17];
+const ACCOUNTS_PER_STEP: usize = 128;
+
+/// Before the database's level is raised to `level`.
+pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
+    if level >= STAMPING_LEVEL && !level::allows(pages, STAMPING_LEVEL)? {
+        TREE.put(pages, STAMPED_TO, &[])?;
+    }
+    Ok(())
+}
+
+/// At a damaged page it rests until the next call.
+pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
+    let mut look = || {
+        let Some(after) = TREE.get(pages, STAMPED_TO)?.map(directory::parse_key) else {
+            return Ok(None);
+        };
+        directory::list(pages, after.ok().as_ref()).map(Some)
+    };
+    let Some(mut addresses) = unless_damaged(look())?.flatten() else {
+        return Ok(Progress::Done);
+    };
+    addresses.truncate(ACCOUNTS_PER_STEP);
+    for address in &addresses {
+        let mut listing = directory::require(pages, address)?;
+        if listing.validity_stamp.is_none() {
+            listing.restamp(now.timeline, now.timeline);
+            directory::put(pages, address, &listing)?;
+        }
+    }
+    match addresses.last() {
+        Some(last) => TREE.put(pages, STAMPED_TO, last.as_str().as_bytes())?,
+        None => _ = TREE.delete(pages, STAMPED_TO)?,
+    }
+    Ok(Progress::More)
+}

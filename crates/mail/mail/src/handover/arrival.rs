@@ -1,0 +1,48 @@
+//! An account's view of the three counters that belong to its database. It is the same before and
+//! after a move, and follows the new database from then on.
+
+use candor_store::Epoch;
+
+use crate::AccountHead;
+use crate::schema::{Arrival, Listing};
+
+impl Arrival {
+    pub fn timeline(self, of_database: Epoch) -> Epoch {
+        match of_database {
+            it if it == self.arrived_in => self.own_timeline,
+            // Two databases can begin timelines of the same name. For the account it is a new one.
+            it if it == self.own_timeline => Epoch(it.0.wrapping_add(1)),
+            it => it,
+        }
+    }
+
+    pub fn skips(self, of_database: u64) -> u64 {
+        of_database.saturating_add_signed(self.skips_offset.cast_signed())
+    }
+
+    pub fn served_seconds(self, of_database: u64) -> u64 {
+        of_database.saturating_add_signed(self.served_seconds_offset.cast_signed())
+    }
+
+    /// The inverse of [`Self::served_seconds`].
+    pub fn served_seconds_of_database(self, own: u64) -> u64 {
+        own.saturating_sub_signed(self.served_seconds_offset.cast_signed())
+    }
+}
+
+impl Listing {
+    /// Ties the account, whose source told of it in `head`, to the counters of its new database.
+    pub(super) fn arrive(&mut self, head: &AccountHead, timeline: Epoch, skips: u64, served: u64) {
+        self.restamp(head.timeline, timeline);
+        let before = self.arrival;
+        self.arrival = Arrival {
+            arrived_in: timeline,
+            own_timeline: before.timeline(head.timeline),
+            skips_offset: before.skips(head.skips).wrapping_sub(skips),
+            served_seconds_offset: before
+                .served_seconds(head.served_seconds)
+                .wrapping_sub(served),
+            may_lack_history: Some(head.may_lack_history),
+        };
+    }
+}

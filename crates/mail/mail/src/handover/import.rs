@@ -1,0 +1,130 @@
+//! Writes the accounts that a mover brings.
+
+use bytes::Bytes;
+use candor_store::{Epoch, WritePages};
+use candor_tree::Tree;
+use candor_tree::value::Value;
+
+use super::{bounded, erase};
+use crate::account::{directory, disk_space, graveyard, limits};
+use crate::job::{Result, Stop, Time};
+use crate::outbox::{self, schedule};
+use crate::schema::{Former, Intent, Listing, keys, records};
+use crate::transfer::expiry;
+use crate::{AccountHead, Address, Import, MAX_COPIED_ROWS, SlotRange};
+
+/// `slots` are those of the inflow. No other account may be touched.
+pub(super) fn take(
+    pages: &mut dyn WritePages,
+    slots: SlotRange,
+    import: &Import,
+    now: Time,
+) -> Result<()> {
+    let check = |address: &Address| match slots.contains(address.slot()) {
+        true => Ok(()),
+        false => Err(Stop::invalid("the account's slot is not being received")),
+    };
+    match import {
+        Import::Discard {
+            addresses,
+            only_partial,
+        } => bounded(addresses)?.iter().try_for_each(|address| {
+            check(address)?;
+            let is_partial = directory::find(pages, address)?.is_some_and(|it| it.is_partial);
+            match is_partial || !only_partial {
+                true => erase(pages, address),
+                false => Ok(()),
+            }
+        }),
+        Import::Rows(address, rows) => check(address).and_then(|()| put_rows(pages, address, rows)),
+        Import::Adopt {
+            address,
+            head,
+            served_in,
+        } => check(address).and_then(|()| adopt(pages, address, head, *served_in, now)),
+        Import::UsedIds(used) => {
+            graveyard::bury(pages, None, used.highest, now.timeline)?;
+            graveyard::raise_forgotten(pages, used.forgotten)
+        }
+    }
+}
+
+fn put_rows(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    rows: &[(Bytes, Option<Bytes>)],
+) -> Result<()> {
+    if rows.len() > MAX_COPIED_ROWS {
+        return Err(Stop::over_limit("too many rows are copied at once"));
+    }
+    let sizes = rows.iter().flat_map(|it| &it.1).map(|it| it.len() as u64);
+    disk_space::require(pages, sizes.map(limits::stored_bytes).sum())?;
+    let mut listing = directory::find(pages, address)?.map_or_else(records::blank, Ok)?;
+    let tree = match listing.root {
+        Some(root) => Tree::at(root),
+        None => Tree::create(pages)?,
+    };
+    (listing.root, listing.is_partial) = (Some(tree.root()), true);
+    directory::put(pages, address, &listing)?;
+    for (key, bytes) in rows {
+        match (keys::value_of(key), bytes.as_deref()) {
+            (Some(value), bytes) => Value::new(tree, value).replace_chunk(pages, key, bytes)?,
+            (None, Some(bytes)) => tree.put(pages, key, bytes)?,
+            (None, None) => _ = tree.delete(pages, key)?,
+        }
+    }
+    Ok(())
+}
+
+/// Makes everything of the account that lies outside its tree.
+fn adopt(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    head: &AccountHead,
+    served_in: Option<Epoch>,
+    now: Time,
+) -> Result<()> {
+    let key = graveyard::former_key(address);
+    let listing = (head.listing.as_ref()).map(|it| records::decode::<Listing>(&key, it));
+    let listing = listing.transpose()?;
+    // It has been deleted since its rows were copied.
+    if listing.as_ref().is_none_or(|it| it.root.is_none()) {
+        erase(pages, address)?;
+    }
+    if let Some(former) = &head.former {
+        let former: Former = records::decode(&key, former)?;
+        records::put(pages, graveyard::TREE, &key, &former)?;
+    }
+    let Some(mut listing) = listing else {
+        return Ok(());
+    };
+    // UIDs that were given out here and then forgotten are skipped, as if the count had risen since.
+    let skips = now.skips.wrapping_sub(served_in.is_some().into());
+    let served_seconds = expiry::served_seconds(pages, now)?;
+    let timeline = served_in.unwrap_or(now.timeline);
+    listing.arrive(head, timeline, skips, served_seconds);
+    if listing.root.is_some() {
+        listing.root = directory::find(pages, address)?.and_then(|it| it.root);
+        let root = (listing.root).ok_or_else(|| Stop::invalid("its rows have not been copied"))?;
+        let tree = Tree::at(root);
+        for key in &head.drafts {
+            Value::new(tree, key).reopen(pages, now.stamp())?;
+        }
+        for queued in outbox::all(pages, tree)? {
+            schedule::add(pages, &queued.due(address))?;
+        }
+        expiry::schedule_again(pages, (address, tree), listing.arrival, now)?;
+        disown_long_change(pages, tree)?;
+    }
+    directory::put(pages, address, &listing)
+}
+
+/// Only an account from a forced or restored source can bring one. Nobody waits for its answer, and
+/// here its id may be another change's.
+fn disown_long_change(pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
+    if let Some(mut intent) = records::get::<Intent>(pages, tree, keys::INTENT)? {
+        intent.receipt.number = u64::MAX;
+        records::put(pages, tree, keys::INTENT, &intent)?;
+    }
+    Ok(())
+}
