@@ -15,6 +15,7 @@ mod disk;
 mod failover;
 mod faults;
 pub mod forked_pages;
+pub mod handovers;
 pub mod hostile_bodies;
 mod identity;
 pub mod kept_log;

@@ -5,6 +5,7 @@
 
 mod chance;
 pub mod cluster;
+pub mod growth;
 mod runner;
 pub mod store;
 mod totals;

@@ -97,8 +97,8 @@ pub enum Import {
     Adopt {
         address: Address,
         head: Box<AccountHead>,
-        /// The target has served it in that timeline already, or may have, and has forgotten that.
-        served_in: Option<Epoch>,
+        /// The target may have served it under this handover already, and have forgotten that.
+        again: Option<super::Handover>,
     },
     UsedIds(UsedIds),
 }

@@ -25,8 +25,9 @@ pub struct Handover {
     /// Zero for the first owner.
     pub number: u64,
     pub owner: DatabaseId,
-    /// The owner's, when the slot was released to it.
+    /// These two are the owner's, from before the slot was released to it.
     pub timeline: Epoch,
+    pub skips: u64,
     /// The owner has every account once it has taken so many writes of this attempt.
     pub attempt: AttemptId,
     pub writes: u64,
@@ -117,6 +118,8 @@ pub enum SlotOrder {
     Cancel(AttemptId),
     /// Tells of a handover that the database has forgotten.
     Learn(SlotRange, Handover),
+    /// Replaces a handover that was never committed, and that a forcing has brought to life.
+    Overrule(SlotRange, Handover),
     /// Its numbers have been compared with everybody's.
     Settle,
     /// What it has kept from before the handover with this number may be deleted.
@@ -133,6 +136,7 @@ pub struct StaleOrder;
 pub struct SlotReport {
     pub table: Option<SlotTable>,
     pub timeline: Epoch,
+    pub skips: u64,
     pub is_settled: bool,
 }
 
@@ -183,6 +187,7 @@ impl SlotReport {
             is_settled: (table.as_ref()).is_some_and(|it| it.is_settled(timeline, skips)),
             table,
             timeline,
+            skips,
         }
     }
 }
@@ -330,6 +335,11 @@ impl SlotOrder {
                     it.handover = Some(handover);
                 }
             }),
+            Self::Overrule(..) if table.settled_in == Some(now.timeline) => return Err(StaleOrder),
+            Self::Overrule(slots, handover) => table.edit(slots, |it| {
+                (it.handover, it.held) =
+                    (Some(handover), it.held.filter(|&it| it < handover.number));
+            }),
             Self::Settle => (table.settled_in, table.closure) = (Some(now.timeline), None),
             Self::Forget(slots, number) => table.edit(slots, |it| {
                 if it.is_kept() && it.held < Some(number) {
@@ -358,6 +368,7 @@ impl SlotOrder {
                 number: 0,
                 owner: database,
                 timeline: Epoch(0),
+                skips: 0,
                 attempt: AttemptId::default(),
                 writes: 0,
             }),

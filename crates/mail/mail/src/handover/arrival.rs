@@ -33,8 +33,22 @@ impl Arrival {
 impl Listing {
     /// Ties the account, whose source told of it in `head`, to the counters of its new database.
     pub(super) fn arrive(&mut self, head: &AccountHead, timeline: Epoch, skips: u64, served: u64) {
+        // All are named, so that none is overlooked. A new field that names a page, or counts anything of the
+        // database's, must be seen to here, and in `super::erase`. The caller replaces the root.
+        let Self {
+            account: _,
+            access: _,
+            password_changes: _,
+            namespace: _,
+            inbox: _,
+            timeline: _,
+            root: _,
+            is_partial: _,
+            validity_stamp: _,
+            validity_shift: _,
+            arrival: before,
+        } = *self;
         self.restamp(head.timeline, timeline);
-        let before = self.arrival;
         self.arrival = Arrival {
             arrived_in: timeline,
             own_timeline: before.timeline(head.timeline),

@@ -1,7 +1,7 @@
 //! Writes the accounts that a mover brings.
 
 use bytes::Bytes;
-use candor_store::{Epoch, WritePages};
+use candor_store::WritePages;
 use candor_tree::Tree;
 use candor_tree::value::Value;
 
@@ -11,7 +11,7 @@ use crate::job::{Result, Stop, Time};
 use crate::outbox::{self, schedule};
 use crate::schema::{Former, Intent, Listing, keys, records};
 use crate::transfer::expiry;
-use crate::{AccountHead, Address, Import, MAX_COPIED_ROWS, SlotRange};
+use crate::{AccountHead, Address, Handover, Import, MAX_COPIED_ROWS, SlotRange};
 
 /// `slots` are those of the inflow. No other account may be touched.
 pub(super) fn take(
@@ -40,8 +40,8 @@ pub(super) fn take(
         Import::Adopt {
             address,
             head,
-            served_in,
-        } => check(address).and_then(|()| adopt(pages, address, head, *served_in, now)),
+            again,
+        } => check(address).and_then(|()| adopt(pages, address, head, *again, now)),
         Import::UsedIds(used) => {
             graveyard::bury(pages, None, used.highest, now.timeline)?;
             graveyard::raise_forgotten(pages, used.forgotten)
@@ -81,7 +81,7 @@ fn adopt(
     pages: &mut dyn WritePages,
     address: &Address,
     head: &AccountHead,
-    served_in: Option<Epoch>,
+    again: Option<Handover>,
     now: Time,
 ) -> Result<()> {
     let key = graveyard::former_key(address);
@@ -98,10 +98,10 @@ fn adopt(
     let Some(mut listing) = listing else {
         return Ok(());
     };
-    // UIDs that were given out here and then forgotten are skipped, as if the count had risen since.
-    let skips = now.skips.wrapping_sub(served_in.is_some().into());
+    // Whatever made the target forget has raised its timeline or its count since. So the account
+    // gets new UIDVALIDITYs or skips UIDs, as it would have if it had stayed.
+    let (timeline, skips) = again.map_or((now.timeline, now.skips), |it| (it.timeline, it.skips));
     let served_seconds = expiry::served_seconds(pages, now)?;
-    let timeline = served_in.unwrap_or(now.timeline);
     listing.arrive(head, timeline, skips, served_seconds);
     if listing.root.is_some() {
         listing.root = directory::find(pages, address)?.and_then(|it| it.root);

@@ -24,7 +24,7 @@ record! {
 fields!(SlotTable { 1 => settled_in, 2 => runs, 3 => closure, 4 => inflow });
 fields!(SlotState { 1 => handover, 2 => held });
 fields!(SlotRange { 1 => first, 2 => last });
-fields!(Handover { 1 => number, 2 => owner, 3 => timeline, 4 => attempt, 5 => writes });
+fields!(Handover { 1 => number, 2 => owner, 3 => timeline, 4 => skips, 5 => attempt, 6 => writes });
 fields!(Closure { 1 => slots, 2 => attempt, 3 => epoch, 4 => until_served_seconds, 5 => skips });
 fields!(Inflow { 1 => slots, 2 => from, 3 => attempt, 4 => writes });
 

@@ -24,6 +24,7 @@ pub struct Trio {
     /// It gets no log, and so falls behind. Restarts and losses leave it alone.
     pub laggard: Option<NodeId>,
     pub changed: Vec<AccountKey>,
+    pub has_grown: HasGrown,
     config: Config,
     disks: [FaultyDisk<MemoryDisk>; 3],
     copies: BTreeMap<NodeId, Database>,
@@ -44,6 +45,7 @@ impl Trio {
             scrubs: false,
             laggard: None,
             changed: Vec::new(),
+            has_grown: HasGrown::default(),
             config: Config {
                 log_bytes: 32 << 20,
                 ..Config::new(DatabaseId(0), Identity([1; 16]))
@@ -81,7 +83,10 @@ impl Trio {
             });
             self.numbers += 1;
             let replica = Replica::new(node, DataFolderId(0), store, pacer, self.numbers);
-            self.copies.insert(node, Database::new(replica));
+            self.copies.insert(
+                node,
+                Database::new(replica).with_growth(self.has_grown.clone()),
+            );
             let peers = NODES.into_iter().filter(|&peer| peer != node);
             self.inputs
                 .extend(peers.map(|peer| (node, Input::PeerUp(peer))));

@@ -1,0 +1,21 @@
+//! Several databases, between which the real mover hands slots over.
+
+use std::ops::ControlFlow;
+
+use candor_sim::growth::{Counts, GROWTH};
+
+const SEEDS: u64 = 60;
+
+#[test]
+fn no_user_notices_a_move_and_each_account_has_one_database_after_any_forcing() {
+    let mut runs = Vec::new();
+    GROWTH.run_many(0..SEEDS, 4, |result| {
+        runs.push(result.unwrap_or_else(|failure| panic!("{failure}")));
+        ControlFlow::Continue(())
+    });
+    let runs_with = |count: fn(&Counts) -> u64| runs.iter().filter(|it| count(it) > 0).count();
+    assert!(runs_with(|it| it.forwarded_calls) >= 30);
+    assert!(runs_with(|it| it.mover_deaths) >= 20);
+    assert!(runs_with(|it| it.set_back_while_moving) >= 10);
+    assert!(runs_with(|it| it.raised_validities) >= 20);
+}

@@ -1,0 +1,244 @@
+//! What an account takes along that the simulation of growth does not come across.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use candor_disk::DatabaseId;
+use candor_store::Epoch;
+use candor_tree::{KeyRange, Tree};
+
+use super::hidden::{hiding, listed};
+use super::support::*;
+use crate::handover::export;
+use crate::schema::records;
+use crate::testing::trio::Trio;
+use crate::*;
+
+const DAY_SECONDS: u64 = 24 * 3600;
+const ATTEMPT: AttemptId = AttemptId(7);
+
+fn order(order: SlotOrder) -> Change {
+    Change::Handover(Epoch(0), HandoverStep::Order(order, Vec::new()))
+}
+
+fn import(import: Import) -> Change {
+    Change::Handover(Epoch(0), HandoverStep::Import(ATTEMPT, import))
+}
+
+fn create_table(own: Option<SlotRange>) -> Change {
+    let (database, is_settled) = (DatabaseId(0), true);
+    order(SlotOrder::Create {
+        database,
+        own,
+        is_settled,
+    })
+}
+
+impl Lone {
+    fn receiving() -> Self {
+        let mut lone = Self::new(CACHE_BYTES);
+        lone.must(BOB, create_table(None));
+        let receive = SlotOrder::Receive {
+            slots: SlotRange::ALL,
+            from: DatabaseId(1),
+            attempt: ATTEMPT,
+            number: 1,
+            replaces_accounts: true,
+        };
+        lone.must(BOB, order(receive));
+        lone
+    }
+
+    fn export(&mut self, wanted: Export) -> Exported {
+        let now = self.time();
+        let found = self.read(|pages| export::query(pages, &wanted, now));
+        found.unwrap().finish(|page| self.store.version(page))
+    }
+
+    fn copy_ann_to(&mut self, target: &mut Self) {
+        let (ann, mut from) = (|| address(ANN), Bytes::new());
+        let head = loop {
+            let Exported::Outline { head, rows, next } = self.export(Export::Outline {
+                address: ann(),
+                from,
+            }) else {
+                panic!("no outline");
+            };
+            for (key, _) in rows {
+                let keys = vec![key.clone()];
+                let Exported::Rows(mut found) = self.export(Export::Rows {
+                    address: ann(),
+                    keys,
+                }) else {
+                    panic!("no rows");
+                };
+                let row = (key, found.remove(0).map(|it| it.0));
+                target.must(BOB, import(Import::Rows(ann(), vec![row])));
+            }
+            match next {
+                Some(next) => from = next,
+                None => break head,
+            }
+        };
+        let Exported::UsedIds(used) = self.export(Export::UsedIds) else {
+            panic!("no ids");
+        };
+        target.must(BOB, import(Import::UsedIds(used)));
+        target.must(
+            BOB,
+            import(Import::Adopt {
+                address: ann(),
+                head,
+                again: None,
+            }),
+        );
+        (target.read(|pages| crate::invariants::check(pages, Leaks::Forbidden))).unwrap();
+    }
+
+    /// The kinds of key in the graveyard and among the receipts that name Ann.
+    fn shared_kinds(&mut self) -> BTreeSet<(usize, u8)> {
+        let mut kinds = BTreeSet::new();
+        for tree in [1, 2] {
+            let keys =
+                self.read(|it| records::keys(it, Tree::fixed(tree), KeyRange::all(), usize::MAX));
+            let names_her = |key: &Vec<u8>| key.windows(ANN.len()).any(|it| it == ANN.as_bytes());
+            kinds.extend(
+                keys.unwrap()
+                    .into_iter()
+                    .filter(names_her)
+                    .map(|key| (tree, key[0])),
+            );
+        }
+        kinds
+    }
+}
+
+#[test]
+fn every_kind_of_key_that_names_an_account_in_a_shared_tree_is_made_at_its_target() {
+    let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    source.must(ANN, Change::DeleteAccount);
+    source.must(ANN, create_accounts([ANN]));
+    let inbox = source.open(ANN, INBOX).folder.id;
+    let redirect = Redirect {
+        id: SendingId([1; 16]),
+        cause: [2; 16],
+        sender: String::new(),
+        to: BOB.into(),
+        since_unix_seconds: Some(5),
+    };
+    let (filings, redirects) = (Vec::new(), vec![redirect]);
+    let file = Change::File {
+        filings,
+        redirects,
+        message: message(10),
+    };
+    let more = [
+        file,
+        upload(0),
+        append_uploaded(1),
+        create_folder("a"),
+        rename("a", "b"),
+    ];
+    for change in hiding(inbox, message(10)).into_iter().chain(more) {
+        source.must(ANN, change);
+    }
+    source.tidy();
+    source.copy_ann_to(&mut target);
+    assert!(source.shared_kinds().len() >= 3);
+    assert_eq!(
+        target.shared_kinds(),
+        source.shared_kinds(),
+        "see `handover::import::adopt`"
+    );
+    assert_eq!(
+        target.content(ANN, inbox, 2, 0),
+        source.content(ANN, inbox, 2, 0)
+    );
+}
+
+#[test]
+fn hidden_mail_keeps_the_time_that_it_had_left_whichever_database_has_served_longer() {
+    for (source_days, target_days) in [(400, 0), (0, 400)] {
+        let ((mut source, inbox), mut target) =
+            (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+        source.served_seconds = source_days * DAY_SECONDS;
+        target.served_seconds = target_days * DAY_SECONDS;
+        for change in hiding(inbox, message(10)) {
+            source.must(ANN, change);
+        }
+        source.served_seconds += (HIDDEN_DAYS - 2) * DAY_SECONDS;
+        source.copy_ann_to(&mut target);
+        let left = [0, 1, 2].map(|days| {
+            target.served_seconds += days * DAY_SECONDS;
+            target.tidy();
+            let hidden = listed(target.ask(ANN, Query::Hidden { after: None }));
+            hidden.first().map(|it| it.seconds_left / DAY_SECONDS)
+        });
+        assert_eq!(left, [Some(2), Some(1), None]);
+    }
+}
+
+#[test]
+fn an_account_deleted_at_the_source_is_revived_at_the_target_above_its_old_uid_validity() {
+    let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    let before = source.validity(INBOX);
+    let Ok(Answer::Account(mut locked, was)) = source.ask(ANN, Query::FirstIncarnation) else {
+        panic!("no account");
+    };
+    source.must(ANN, Change::DeleteAccount);
+    source.copy_ann_to(&mut target);
+    locked.password_hash.clear();
+    target.unix_seconds = 1000;
+    let revival = target.must(ANN, Change::ReviveAccount { was, locked });
+    assert_eq!(revival, Answer::Revival(Revival::Made));
+    assert!(target.validity(INBOX).0 > before.0);
+}
+
+#[test]
+fn a_release_wakes_idlers_repeats_receipts_and_outlives_the_loss_of_their_page() {
+    let (mut trio, slots, attempt) = (Trio::new(), SlotRange::ALL, ATTEMPT);
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    trio.change(BOB, create_table(Some(slots))).unwrap();
+    let mut delivery = trio.new_call(ANN, Operation::Change(append(message(10))));
+    let saved = trio.call(delivery.clone());
+    trio.change(
+        BOB,
+        order(SlotOrder::Close {
+            slots,
+            attempt,
+            seconds: 60,
+        }),
+    )
+    .unwrap();
+    assert_eq!(
+        trio.change(ANN, append(message(10))),
+        Err(Refusal::NotBegun)
+    );
+    assert!(trio.ask(ANN, Query::Usage).is_ok());
+
+    let handover = Handover {
+        number: 1,
+        owner: DatabaseId(5),
+        timeline: Epoch(0),
+        skips: 0,
+        attempt,
+        writes: 0,
+    };
+    let release = HandoverStep::Order(SlotOrder::Release(handover), vec![address(ANN).key()]);
+    trio.changed.clear();
+    trio.change(BOB, Change::Handover(Epoch(0), release))
+        .unwrap();
+    assert!(trio.changed.contains(&address(ANN).key()));
+    delivery.id.is_retry = true;
+    assert!(saved.is_ok() && trio.call(delivery) == saved);
+    let moved = Err(Refusal::Moved {
+        slots,
+        to: Some(handover.owner),
+    });
+    assert_eq!(trio.change(ANN, append(message(10))), moved);
+    assert_eq!(trio.ask("unknown@example.org", Query::Recipient), moved);
+
+    trio.has_grown.set();
+    trio.lose(&[Tree::fixed(1).root()]);
+    assert_eq!(trio.ask(ANN, Query::Usage), moved);
+}

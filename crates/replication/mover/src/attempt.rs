@@ -1,0 +1,231 @@
+//! One attempt to bring a range of slots to another database.
+//!
+//! | step | at the source | at the target |
+//! |---|---|---|
+//! | 1 | | `Receive`, and leftovers are deleted |
+//! | 2 | mail flows | the accounts are copied, and then what has changed |
+//! | 3 | `Close`: changes wait | what has changed is copied, and each account is adopted |
+//! | 4 | `Release` | |
+//! | 5 | | `Open` |
+
+use std::collections::BTreeMap;
+
+use candor_mail::{Export, Exported, Handover, HandoverStep, Import};
+use candor_mail::{MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, SlotRange, SlotReport};
+
+use crate::copying::{Accounts, Copier};
+use crate::mover::{Party, Result, Urgency};
+use crate::repair::Recovery;
+use crate::{Databases, MoveError, Mover, SlotMove};
+
+/// They are all closed together. A slot that has more moves by itself.
+const ACCOUNTS_PER_HANDOVER: usize = 64;
+/// How long changes wait if the mover dies. Each is tried if the one before was too short.
+const CLOSURE_SECONDS: [u64; 3] = [3, 8, 60];
+/// The first takes long, so that much has changed meanwhile.
+const PASSES_WHILE_OPEN: usize = 2;
+
+impl<D: Databases> Mover<D> {
+    /// `reports` are those from which the move was planned. It goes in parts, and one that fails,
+    /// for a mailbox in quarantine, say, holds up no other.
+    pub async fn move_slots(&self, wanted: SlotMove, reports: &[SlotReport]) -> Result<()> {
+        let (source, target) = (
+            Party::of(wanted.from, reports),
+            Party::of(wanted.to, reports),
+        );
+        let mut counts = BTreeMap::<u16, usize>::new();
+        for address in self
+            .addresses(source.id, Urgency::Background, &[wanted.slots])
+            .await?
+        {
+            *counts.entry(address.slot().0).or_default() += 1;
+        }
+        let mut outcome = Ok(());
+        for slots in divide(wanted.slots, &counts) {
+            let copier = Copier::new(self, source.id, target, slots);
+            let moved = self.hand_over(&copier, source, wanted.number).await;
+            if moved.is_err() {
+                // The release may have been made. After the first of these it no longer can be.
+                self.order(source, SlotOrder::Cancel(copier.attempt))
+                    .await?;
+                self.open_if_released(target.id, &self.report(target.id).await?)
+                    .await?;
+                self.order(target, SlotOrder::Cancel(copier.attempt))
+                    .await?;
+            }
+            outcome = outcome.and(moved);
+        }
+        outcome
+    }
+
+    async fn hand_over(&self, copier: &Copier<'_, D>, source: Party, number: u64) -> Result<()> {
+        let (target, attempt, mut accounts) = (copier.target, copier.attempt, Accounts::new());
+        self.receive(copier, number, true).await?;
+        for _ in 0..PASSES_WHILE_OPEN {
+            copier.catch_up(&mut accounts, Urgency::Background).await?;
+        }
+        self.close_and_catch_up(copier, source, &mut accounts)
+            .await?;
+        if let Some((address, _)) = accounts.iter().find(|it| it.1.has_long_change()) {
+            // Its sender will look for the receipt at the source. Any call takes it to its end.
+            self.order(source, SlotOrder::Cancel(attempt)).await?;
+            copier.finish_long_change(address).await;
+            return Err(MoveError::LongChange(source.id));
+        }
+        self.adopt(copier, &accounts, None).await?;
+        let handover = Handover {
+            number,
+            owner: target.id,
+            timeline: target.timeline,
+            skips: target.skips,
+            attempt,
+            writes: copier.writes(),
+        };
+        let idlers = accounts.keys().map(|it| it.key()).collect();
+        let release = HandoverStep::Order(SlotOrder::Release(handover), idlers);
+        self.step(source, Urgency::Prompt, release).await?;
+        match self.open(copier, handover).await {
+            // The target's own node may have been quicker.
+            Err(MoveError::Refused(_, Refusal::StaleHandover)) => Ok(()),
+            opened => opened,
+        }
+    }
+
+    async fn close_and_catch_up(
+        &self,
+        copier: &Copier<'_, D>,
+        source: Party,
+        accounts: &mut Accounts,
+    ) -> Result<()> {
+        let (slots, attempt) = (copier.slots, copier.attempt);
+        let lapsed = Err(MoveError::Refused(source.id, Refusal::StaleHandover));
+        for seconds in CLOSURE_SECONDS {
+            let close = SlotOrder::Close {
+                slots,
+                attempt,
+                seconds,
+            };
+            self.order(source, close).await?;
+            copier.catch_up(accounts, Urgency::Prompt).await?;
+            let stayed = self
+                .order(source, SlotOrder::StayClosed { attempt, seconds })
+                .await;
+            if stayed != lapsed {
+                return stayed;
+            }
+        }
+        lapsed
+    }
+
+    /// Nobody serves the slots meanwhile, so nothing has to be closed.
+    pub(crate) async fn recover(&self, recovery: Recovery, reports: &[SlotReport]) -> Result<()> {
+        let Recovery {
+            slots,
+            handover,
+            witness,
+            holder,
+        } = recovery;
+        let target = Party::of(handover.owner, reports);
+        let copier = &Copier::new(self, holder.unwrap_or(witness), target, slots);
+        self.receive(copier, handover.number, holder.is_some())
+            .await?;
+        if holder.is_some() {
+            let mut accounts = Accounts::new();
+            copier.catch_up(&mut accounts, Urgency::Prompt).await?;
+            self.adopt(copier, &accounts, Some(handover)).await?;
+        }
+        // This stands in for the release. Whoever forgets the handover from now on finds the inflow.
+        for id in holder.into_iter().chain([witness]) {
+            if !agree(
+                &self.report(id).await?,
+                &reports[id.0 as usize],
+                slots,
+                id != target.id,
+            ) {
+                return Err(MoveError::Refused(id, Refusal::StaleHandover));
+            }
+        }
+        self.open(copier, handover).await
+    }
+
+    async fn receive(
+        &self,
+        copier: &Copier<'_, D>,
+        number: u64,
+        replaces_accounts: bool,
+    ) -> Result<()> {
+        let (slots, target) = (copier.slots, copier.target);
+        let receive = SlotOrder::Receive {
+            slots,
+            from: copier.source,
+            attempt: copier.attempt,
+            number,
+            replaces_accounts,
+        };
+        self.order(target, receive).await?;
+        let leftovers = self
+            .addresses(target.id, Urgency::Background, &[slots])
+            .await?;
+        for some in Vec::from_iter(leftovers).chunks(MAX_PURGED_ACCOUNTS) {
+            let discard = Import::Discard {
+                addresses: some.to_vec(),
+                only_partial: !replaces_accounts,
+            };
+            copier.write(Urgency::Background, discard).await?;
+        }
+        Ok(())
+    }
+
+    async fn adopt(
+        &self,
+        copier: &Copier<'_, D>,
+        accounts: &Accounts,
+        again: Option<Handover>,
+    ) -> Result<()> {
+        let used = self
+            .export(copier.source, Urgency::Prompt, Export::UsedIds)
+            .await?;
+        let Exported::UsedIds(used) = used else {
+            return Err(MoveError::OddAnswer(copier.source));
+        };
+        copier.adopt(accounts, used, again).await
+    }
+
+    async fn open(&self, copier: &Copier<'_, D>, handover: Handover) -> Result<()> {
+        let (attempt, writes) = (copier.attempt, copier.writes());
+        let open = SlotOrder::Open {
+            handover,
+            attempt,
+            writes,
+        };
+        self.order(copier.target, open).await
+    }
+}
+
+/// Whether two reports of one database say the same of these slots. What the target holds is the
+/// attempt's own doing.
+fn agree(one: &SlotReport, other: &SlotReport, slots: SlotRange, in_holding: bool) -> bool {
+    let [one, other] = [one, other].map(|report| {
+        let runs = report.table.iter().flat_map(|it| it.within(slots));
+        let mut states =
+            Vec::from_iter(runs.map(|(_, it)| (it.handover, it.held.filter(|_| in_holding))));
+        states.dedup();
+        (report.timeline, states)
+    });
+    one == other
+}
+
+/// `counts` has the accounts of each slot that has any.
+fn divide(slots: SlotRange, counts: &BTreeMap<u16, usize>) -> Vec<SlotRange> {
+    let (mut parts, mut rest, mut accounts) = (Vec::new(), slots, 0);
+    for (&slot, &count) in counts {
+        if accounts > 0 && accounts + count > ACCOUNTS_PER_HANDOVER {
+            let last = slot - 1;
+            parts.push(SlotRange { last, ..rest });
+            (rest.first, accounts) = (slot, 0);
+        }
+        accounts += count;
+    }
+    parts.push(rest);
+    parts
+}

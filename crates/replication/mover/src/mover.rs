@@ -1,0 +1,331 @@
+//! A mover's three jobs: repairing, evening out, and clearing up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_mail::{Address, Answer, Change, Export, Exported, HandoverStep, Operation, Query};
+use candor_mail::{
+    MAX_PURGED_ACCOUNTS, Refusal, Request, SlotOrder, SlotRange, SlotReport, SlotTable,
+};
+use candor_store::Epoch;
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+
+use crate::repair::{self, Repair};
+use crate::{Databases, MoveError, SlotMove, moves_to_even};
+
+pub(crate) type Result<T> = std::result::Result<T, MoveError>;
+
+const REPORTS_AT_ONCE: usize = 64;
+const MOVES_AT_ONCE: usize = 16;
+/// Twice the rows of the table in `repair`.
+const MAX_REPAIR_ROUNDS: usize = 12;
+/// Longer than a sender repeats a change. Its receipt's answer needs the account's listing.
+const KEEP_AT_LEAST: Duration = Duration::from_secs(11);
+const HANDOVER_LEVEL: u64 = 3;
+
+pub struct Mover<D>(pub D);
+
+/// A database, in the timeline in which the mover saw it. No step is taken in any other.
+#[derive(Clone, Copy)]
+pub(crate) struct Party {
+    pub id: DatabaseId,
+    pub timeline: Epoch,
+    pub skips: u64,
+}
+
+impl Party {
+    pub fn of(id: DatabaseId, reports: &[SlotReport]) -> Self {
+        Self::new(id, &reports[id.0 as usize])
+    }
+
+    fn new(
+        id: DatabaseId,
+        &SlotReport {
+            timeline, skips, ..
+        }: &SlotReport,
+    ) -> Self {
+        Self {
+            id,
+            timeline,
+            skips,
+        }
+    }
+}
+
+/// Whose share of a database's time a call takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Urgency {
+    /// All such calls together count as one account, so they give way to mail.
+    Background,
+    /// Mail waits for it, so it has a share that the copying has not used up.
+    Prompt,
+}
+
+impl<D: Databases> Mover<D> {
+    pub async fn report(&self, database: DatabaseId) -> Result<SlotReport> {
+        match (self.ask(database, Urgency::Prompt, Operation::Query(Query::Slots))).await? {
+            Answer::Slots(report) => Ok(*report),
+            _ => Err(MoveError::OddAnswer(database)),
+        }
+    }
+
+    /// Of every database, by its number.
+    pub async fn reports(&self) -> Result<Vec<SlotReport>> {
+        let (ids, mut reports) = (
+            Vec::from_iter((0..self.0.count()).map(DatabaseId)),
+            Vec::new(),
+        );
+        for some in ids.chunks(REPORTS_AT_ONCE) {
+            for report in join_all(some.iter().map(|&it| self.report(it))).await {
+                reports.push(report?);
+            }
+        }
+        Ok(reports)
+    }
+
+    /// Gives each database its first table, settled. Only for a cluster that had never grown at some
+    /// time after `reports` were read.
+    pub async fn prepare(&self, reports: &[SlotReport]) -> Result<()> {
+        let without = (0..)
+            .map(DatabaseId)
+            .zip(reports)
+            .filter(|it| it.1.table.is_none());
+        let parties = Vec::from_iter(without.map(|(id, _)| Party::of(id, reports)));
+        for some in parties.chunks(REPORTS_AT_ONCE) {
+            let created = join_all(some.iter().map(|&it| self.create_table(it, true))).await;
+            created.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    /// Afterwards each slot has one owner, and every database is settled. All of them must answer.
+    pub async fn repair(&self) -> Result<Vec<SlotReport>> {
+        let mut earlier_timelines = Vec::new();
+        for _ in 0..MAX_REPAIR_ROUNDS {
+            let reports = self.reports().await?;
+            let (repairs, mut outcome) = (repair::plan(&reports), Ok(()));
+            if repairs.is_empty() {
+                return Ok(reports);
+            }
+            let timelines = Vec::from_iter(reports.iter().map(|it| it.timeline));
+            if timelines != earlier_timelines {
+                earlier_timelines = timelines;
+                continue;
+            }
+            // A database has one inflow at a time.
+            let has_recovery = repairs.iter().any(|it| matches!(it, Repair::Recover(_)));
+            for some in repairs.chunks(if has_recovery { 1 } else { REPORTS_AT_ONCE }) {
+                let done = join_all(some.iter().map(|&it| self.carry_out(it, &reports))).await;
+                outcome = done.into_iter().fold(outcome, Result::and);
+            }
+            outcome?;
+        }
+        Err(MoveError::Restless)
+    }
+
+    async fn carry_out(&self, repair: Repair, reports: &[SlotReport]) -> Result<()> {
+        let party = |id| Party::of(id, reports);
+        match repair {
+            Repair::CreateTable(id) => self.create_table(party(id), false).await,
+            Repair::Order(id, order) => self.order(party(id), order).await,
+            Repair::Recover(recovery) => self.recover(recovery, reports).await,
+            Repair::Settle(id) => self.order(party(id), SlotOrder::Settle).await,
+        }
+    }
+
+    async fn create_table(&self, party: Party, is_settled: bool) -> Result<()> {
+        // It may have been set back to before the cluster's upgrade.
+        let raise = Operation::Change(Change::RaiseLevel { to: HANDOVER_LEVEL });
+        self.ask(party.id, Urgency::Prompt, raise).await?;
+        let (database, own) = (party.id, self.0.first_slots(party.id));
+        let create = SlotOrder::Create {
+            database,
+            own,
+            is_settled,
+        };
+        self.order(party, create).await
+    }
+
+    /// Opens the slots that the database has received, if their source has released them. That is
+    /// all that mail waits for after a mover's death.
+    pub async fn open_if_released(&self, id: DatabaseId, report: &SlotReport) -> Result<()> {
+        let Some(inflow) = report.table.as_ref().and_then(|it| it.inflow) else {
+            return Ok(());
+        };
+        match repair::opening(inflow, &self.report(inflow.from).await?) {
+            Some(order) => self.order(Party::new(id, report), order).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Gives every database as many slots as any other. A move that fails holds up no other.
+    pub async fn even_out(&self) -> Result<()> {
+        let reports = &self.repair().await?;
+        let mut waiting = moves_to_even(&tables(reports));
+        let (mut running, mut busy, mut outcome) =
+            (FuturesUnordered::new(), BTreeSet::new(), Ok(()));
+        loop {
+            // A database has one closure and one inflow at a time.
+            waiting.retain(|&it| {
+                let is_free = !busy.contains(&it.from) && !busy.contains(&it.to);
+                let begins = is_free && running.len() < MOVES_AT_ONCE;
+                if begins {
+                    busy.extend([it.from, it.to]);
+                    running.push(async move { (it, self.move_slots(it, reports).await) });
+                }
+                !begins
+            });
+            let Some((SlotMove { from, to, .. }, moved)) = running.next().await else {
+                return outcome;
+            };
+            busy.retain(|it| ![from, to].contains(it));
+            outcome = outcome.and(moved);
+        }
+    }
+
+    /// Deletes the accounts that have left their sources, once they are secure at their targets,
+    /// and whatever attempts have left behind.
+    pub async fn clear_up(&self) -> Result<()> {
+        let (reports, mut outcome) = (self.repair().await?, Ok(()));
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for (slots, states) in repair::compare(&tables(&reports)) {
+            let own = states.iter().find(|it| it.1.is_own());
+            if let Some((owner, number)) = own.and_then(|it| Some((it.0, it.1.held?))) {
+                for &(id, _) in states.iter().filter(|it| it.1.is_kept()) {
+                    let forget = (Party::of(id, &reports), SlotOrder::Forget(slots, number));
+                    by_owner.entry(owner).or_default().push(forget);
+                }
+            }
+        }
+        if !by_owner.is_empty() {
+            self.0.sleep(KEEP_AT_LEAST).await;
+        }
+        for some in Vec::from_iter(by_owner).chunks(MOVES_AT_ONCE) {
+            let done = join_all(
+                some.iter()
+                    .map(|it| self.forget(Party::of(it.0, &reports), &it.1)),
+            );
+            outcome = done.await.into_iter().fold(outcome, Result::and);
+        }
+        let reports = self.reports().await?;
+        for some in Vec::from_iter((0..reports.len() as u32).map(DatabaseId)).chunks(MOVES_AT_ONCE)
+        {
+            let done = join_all(some.iter().map(|&it| self.purge(it, &reports))).await;
+            outcome = done.into_iter().fold(outcome, Result::and);
+        }
+        outcome
+    }
+
+    async fn forget(&self, owner: Party, orders: &[(Party, SlotOrder)]) -> Result<()> {
+        let secured = self.0.secure(owner.id).await;
+        secured.map_err(|why| MoveError::NotSecure(owner.id, why))?;
+        // Otherwise what is secure may lack the accounts.
+        if self.report(owner.id).await?.timeline != owner.timeline {
+            return Err(MoveError::Refused(owner.id, Refusal::StaleHandover));
+        }
+        for &(source, order) in orders {
+            self.order(source, order).await?;
+        }
+        Ok(())
+    }
+
+    async fn purge(&self, id: DatabaseId, reports: &[SlotReport]) -> Result<()> {
+        let (party, table) = (Party::of(id, reports), &reports[id.0 as usize].table);
+        let runs = table.iter().flat_map(|it| it.within(SlotRange::ALL));
+        let foreign = Vec::from_iter(runs.filter(|it| it.1.held.is_none()).map(|it| it.0));
+        let addresses = self.addresses(id, Urgency::Background, &foreign).await?;
+        for some in Vec::from_iter(addresses).chunks(MAX_PURGED_ACCOUNTS) {
+            let purge = HandoverStep::Purge(some.to_vec());
+            self.step(party, Urgency::Background, purge).await?;
+        }
+        Ok(())
+    }
+
+    /// Those that have an account, or remember one.
+    pub(crate) async fn addresses(
+        &self,
+        database: DatabaseId,
+        urgency: Urgency,
+        slots: &[SlotRange],
+    ) -> Result<BTreeSet<Address>> {
+        let mut all = BTreeSet::new();
+        for of_deleted in [false, true] {
+            let mut after = None;
+            loop {
+                let slots = slots.to_vec();
+                let wanted = Export::Addresses {
+                    slots,
+                    of_deleted,
+                    after,
+                };
+                let Exported::Addresses { found, next } =
+                    self.export(database, urgency, wanted).await?
+                else {
+                    return Err(MoveError::OddAnswer(database));
+                };
+                all.extend(found);
+                after = next;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    pub(crate) async fn export(
+        &self,
+        database: DatabaseId,
+        urgency: Urgency,
+        wanted: Export,
+    ) -> Result<Exported> {
+        let query = Operation::Query(Query::Export(wanted));
+        match self.ask(database, urgency, query).await? {
+            Answer::Exported(found) => Ok(found),
+            _ => Err(MoveError::OddAnswer(database)),
+        }
+    }
+
+    pub(crate) async fn order(&self, party: Party, order: SlotOrder) -> Result<()> {
+        let step = HandoverStep::Order(order, Vec::new());
+        self.step(party, Urgency::Prompt, step).await
+    }
+
+    pub(crate) async fn step(
+        &self,
+        party: Party,
+        urgency: Urgency,
+        step: HandoverStep,
+    ) -> Result<()> {
+        let change = Operation::Change(Change::Handover(party.timeline, step));
+        self.ask(party.id, urgency, change).await.map(drop)
+    }
+
+    async fn ask(
+        &self,
+        database: DatabaseId,
+        urgency: Urgency,
+        operation: Operation,
+    ) -> Result<Answer> {
+        let request = Request {
+            account: match urgency {
+                Urgency::Background => "mover@invalid".parse().expect("a sound address"),
+                Urgency::Prompt => Address::anyone(),
+            },
+            incarnation: None,
+            operation,
+            watch: None,
+        };
+        (self.0.call(database, request).await).map_err(|refusal| match refusal {
+            Refusal::AccountsInDoubt => MoveError::AccountsInDoubt(database),
+            refusal => MoveError::Refused(database, refusal),
+        })
+    }
+}
+
+/// After a repair, every database has one.
+fn tables(reports: &[SlotReport]) -> Vec<&SlotTable> {
+    reports.iter().flat_map(|it| &it.table).collect()
+}
