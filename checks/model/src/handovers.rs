@@ -1,14 +1,14 @@
 //! A separate, small model of handing one slot between three databases.
 //!
 //! The tables change by the product's `SlotOrder::apply`, and repairs are chosen by its
-//! `repair::plan`. The order of a mover's calls is restated from `mover/src/attempt.rs`. Two movers
+//! `Diagnosis`. The order of a mover's calls is restated from `mover/src/attempt.rs`. Two movers
 //! run at once, and either may die or stand still for any time. A database may be set back to any
 //! earlier state, as by a forcing or a restore.
 
 use candor_disk::DatabaseId;
 use candor_mail::{AttemptId, Handover, Slot, SlotOrder, SlotRange, SlotReport};
 use candor_mail::{SlotState, SlotTable, Tenure};
-use candor_mover::repair::{self, Recovery, Repair};
+use candor_mover::repair::{Diagnosis, Recovery, Repair};
 use candor_store::Epoch;
 use stateright::{Model, Property};
 
@@ -34,7 +34,7 @@ pub enum Mutation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
     pub moves: u8,
-    /// Each is one reading of the tables, and one of the repairs that follow from it.
+    /// Each is two readings of the tables, and the repairs that follow from them.
     pub repairs: u8,
     pub forcings: u8,
     pub deliveries: u8,
@@ -65,8 +65,8 @@ struct Database {
 /// A call that a mover has still to make. If one is refused, it makes no more.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Call {
-    /// With the timelines that it saw before, and the reports so far.
-    Survey([Epoch; DATABASES], Vec<SlotReport>),
+    /// With what any first reading showed, and the reports so far.
+    Survey(Option<Diagnosis>, Vec<SlotReport>),
     Order(usize, Epoch, SlotOrder),
     Read(usize),
     /// With what the last `Read` found.
@@ -178,17 +178,22 @@ impl Handovers {
         Some(calls)
     }
 
-    fn repairing(&self, attempt: AttemptId, before: &[Epoch], reports: &[SlotReport]) -> Vec<Call> {
+    fn diagnose(&self, reports: &[SlotReport]) -> Diagnosis {
         let mut seen = reports.to_vec();
         if self.has(Mutation::SettleBesideAnInflow) {
             (seen.iter_mut().flat_map(|it| &mut it.table)).for_each(|it| it.inflow = None);
         }
+        Diagnosis::new(&seen)
+    }
+
+    fn repairing(
+        &self,
+        attempt: AttemptId,
+        earlier: &Diagnosis,
+        reports: &[SlotReport],
+    ) -> Vec<Call> {
         let timeline = |id: DatabaseId| reports[id.0 as usize].timeline;
         let order = |id: DatabaseId, order| Call::Order(id.0 as usize, timeline(id), order);
-        let is_steady = reports.iter().map(|it| &it.timeline).eq(before);
-        if !is_steady && !self.has(Mutation::TrustOneReading) {
-            return Vec::new();
-        }
         let calls = |repair| match repair {
             Repair::CreateTable(_) => unreachable!("each starts with its first table"),
             Repair::Order(id, wanted) => vec![order(id, wanted)],
@@ -233,7 +238,11 @@ impl Handovers {
                 calls
             }
         };
-        repair::plan(&seen).into_iter().flat_map(calls).collect()
+        self.diagnose(reports)
+            .confirmed_by(earlier)
+            .into_iter()
+            .flat_map(calls)
+            .collect()
     }
 
     /// `None` if the call is refused.
@@ -241,9 +250,15 @@ impl Handovers {
         match world.movers[mover].remove(0) {
             Call::Survey(before, mut reports) => {
                 reports.push(world.databases[reports.len()].report());
-                world.movers[mover] = match reports.len() {
-                    DATABASES => self.repairing(world.new_attempt(mover), &before, &reports),
-                    _ => vec![Call::Survey(before, reports)],
+                world.movers[mover] = match before {
+                    _ if reports.len() < DATABASES => vec![Call::Survey(before, reports)],
+                    Some(earlier) => self.repairing(world.new_attempt(mover), &earlier, &reports),
+                    None => match self.diagnose(&reports) {
+                        first if first.is_sound() || self.has(Mutation::TrustOneReading) => {
+                            self.repairing(world.new_attempt(mover), &first, &reports)
+                        }
+                        first => vec![Call::Survey(Some(first), Vec::new())],
+                    },
                 };
             }
             Call::Order(at, timeline, _)
@@ -285,7 +300,7 @@ impl Handovers {
             }
             Step::BeginRepair(mover) => {
                 spend(&mut world.left.repairs)?;
-                world.movers[mover] = vec![Call::Survey(world.timelines(), Vec::new())];
+                world.movers[mover] = vec![Call::Survey(None, Vec::new())];
                 self.call(world, mover);
             }
             Step::Continue(mover) => {

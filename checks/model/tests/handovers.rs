@@ -48,7 +48,7 @@ fn setting_back_both_sides_leaves_one_owner() {
 #[test]
 #[ignore = "it takes minutes"]
 fn a_deeper_search_finds_nothing_either() {
-    for budget in [[2, 4, 1, 0], [1, 4, 2, 0], [2, 2, 2, 0]] {
+    for budget in [[2, 3, 1, 0], [1, 3, 2, 0], [2, 2, 2, 0]] {
         search(budget);
     }
 }
@@ -79,7 +79,10 @@ fn each_broken_rule_breaks_a_promise() {
         ),
     ] {
         let until = HasDiscoveries::AnyOf([promise].into());
-        let checker = model(budget, Some(mutation)).checker().finish_when(until);
-        checker.spawn_bfs().join().assert_any_discovery(promise);
+        let checker = model(budget, Some(mutation))
+            .checker()
+            .finish_when(until)
+            .target_state_count(2_000_000);
+        checker.spawn_dfs().join().assert_any_discovery(promise);
     }
 }

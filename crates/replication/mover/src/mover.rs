@@ -12,15 +12,15 @@ use candor_store::Epoch;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
-use crate::repair::{self, Repair};
+use crate::repair::{self, Diagnosis, Repair};
 use crate::{Databases, MoveError, SlotMove, moves_to_even};
 
 pub(crate) type Result<T> = std::result::Result<T, MoveError>;
 
 const REPORTS_AT_ONCE: usize = 64;
 const MOVES_AT_ONCE: usize = 16;
-/// Twice the rows of the table in `repair`.
-const MAX_REPAIR_ROUNDS: usize = 12;
+/// Each row of the table in `repair` takes two.
+const MAX_REPAIR_ROUNDS: usize = 16;
 /// Longer than a sender repeats a change. Its receipt's answer needs the account's listing.
 const KEEP_AT_LEAST: Duration = Duration::from_secs(11);
 const HANDOVER_LEVEL: u64 = 3;
@@ -102,18 +102,15 @@ impl<D: Databases> Mover<D> {
 
     /// Afterwards each slot has one owner, and every database is settled. All of them must answer.
     pub async fn repair(&self) -> Result<Vec<SlotReport>> {
-        let mut earlier_timelines = Vec::new();
+        let mut earlier = Diagnosis::default();
         for _ in 0..MAX_REPAIR_ROUNDS {
             let reports = self.reports().await?;
-            let (repairs, mut outcome) = (repair::plan(&reports), Ok(()));
-            if repairs.is_empty() {
+            let (diagnosis, mut outcome) = (Diagnosis::new(&reports), Ok(()));
+            if diagnosis.is_sound() {
                 return Ok(reports);
             }
-            let timelines = Vec::from_iter(reports.iter().map(|it| it.timeline));
-            if timelines != earlier_timelines {
-                earlier_timelines = timelines;
-                continue;
-            }
+            let repairs = diagnosis.confirmed_by(&earlier);
+            earlier = diagnosis;
             // A database has one inflow at a time.
             let has_recovery = repairs.iter().any(|it| matches!(it, Repair::Recover(_)));
             for some in repairs.chunks(if has_recovery { 1 } else { REPORTS_AT_ONCE }) {

@@ -1,14 +1,12 @@
 //! What must be done for each slot to have exactly one owner, from the tables of all databases.
 //!
 //! The first row that applies anywhere is carried out, and then the tables are read again.
-//! The tables are not read at one moment. So a reading counts only if every database was in the same
-//! timeline in the one before.
 //!
 //! | found | done |
 //! |---|---|
 //! | a database has no table | it gets the one that it had at first |
 //! | a settled source has released what a target has received | the target opens it |
-//! | a database is not settled, and any has an inflow | that is cancelled: its release may be a forgotten one |
+//! | a row below applies, and any database has an inflow | that is cancelled: its release may be a forgotten one |
 //! | a database has forgotten a handover, or knows one that never was | it is told |
 //! | the owner does not serve its slot | it opens it, with the newest accounts that anyone holds |
 //! | a database is not settled | it is settled |
@@ -17,6 +15,7 @@ use std::collections::BTreeSet;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Handover, Inflow, Slot, SlotOrder, SlotRange, SlotReport, SlotState, SlotTable};
+use candor_store::Epoch;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Repair {
@@ -37,8 +36,36 @@ pub struct Recovery {
     pub holder: Option<DatabaseId>,
 }
 
-/// `reports` are by the database's number.
-pub fn plan(reports: &[SlotReport]) -> Vec<Repair> {
+/// What follows from one reading of all the tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Diagnosis {
+    timelines: Vec<Epoch>,
+    repairs: Vec<Repair>,
+}
+
+impl Diagnosis {
+    /// `reports` are by the database's number.
+    pub fn new(reports: &[SlotReport]) -> Self {
+        Self {
+            timelines: reports.iter().map(|it| it.timeline).collect(),
+            repairs: plan(reports),
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.repairs.is_empty()
+    }
+
+    /// The tables are not read at one moment, so one reading can show a state that never was.
+    /// Only what two in a row call for may be done.
+    pub fn confirmed_by(&self, earlier: &Self) -> Vec<Repair> {
+        let is_confirmed =
+            |it: &Repair| self.timelines == earlier.timelines && earlier.repairs.contains(it);
+        self.repairs.iter().copied().filter(is_confirmed).collect()
+    }
+}
+
+fn plan(reports: &[SlotReport]) -> Vec<Repair> {
     let all = || (0..).map(DatabaseId).zip(reports);
     let Some(tables) = Option::<Vec<_>>::from_iter(reports.iter().map(|it| it.table.as_ref()))
     else {
@@ -86,7 +113,7 @@ pub fn plan(reports: &[SlotReport]) -> Vec<Repair> {
     {
         match (reports.get(inflow.from.0 as usize)).and_then(|source| opening(inflow, source)) {
             Some(order) => openings.push(Repair::Order(id, order)),
-            None if settlings.is_empty() => {}
+            None if settlings.is_empty() && lessons.is_empty() && recoveries.is_empty() => {}
             None => cancels.push(Repair::Order(id, SlotOrder::Cancel(inflow.attempt))),
         }
     }
