@@ -4,6 +4,7 @@
 //! Each user has a password hash of their own and a mailbox of hundreds to thousands of messages,
 //! and enters through a node that has no copy of it. Every answer is checked.
 
+mod commands;
 mod faults;
 mod network;
 mod report;
@@ -44,6 +45,9 @@ pub struct Options {
         default_value = "healthy,lies,iops,stalls,delay,loss,cpu,pause,storm,kill"
     )]
     faults: Vec<Fault>,
+    /// Instead, time single commands, pipelines and long downloads on the idle fleet
+    #[arg(long)]
+    commands: bool,
     /// The length of each window. Its fault starts after 2 s, and lasts to the end
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(4..=3600))]
     seconds: u64,
@@ -90,6 +94,10 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     say("starting");
     let mut servers = Servers::start(&options).await?;
     servers.cluster.await_health().await?;
+    if options.commands {
+        commands::run(&servers.cluster, options.round_trip()).await?;
+        return Ok(true);
+    }
     let sync = median_sync(servers.cluster.folder.path())?;
     let mut traffic = Traffic::prepare(&servers.cluster, &options).await?;
     let mut lines = Vec::new();
