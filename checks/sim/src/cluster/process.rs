@@ -254,6 +254,7 @@ impl Cluster {
                 replica.set_restored(self.was_restored && !Sabotage::BeginRestoredAnew.is_on());
                 let saved = self.nodes[node].device.placement.clone();
                 replica.handle(now, Input::PlacementSaved(saved));
+                self.recall_forcing(node, &replica);
                 replica.handle(now, Input::Voters(self.voters(node)));
                 let shares = self.shares.get(node.0 as usize).cloned();
                 let database = (Database::new(replica).with_stride(self.swarm.stride))

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use candor_replica::{Assignment, Input, NodeId, NodeMemory, Poll, Seen, Voters, Watched};
+use candor_replica::{Assignment, Input, NodeId, NodeMemory, Poll, Replica, Seen, Voters, Watched};
 
 use super::process::Local;
 use super::world::Cluster;
@@ -25,6 +25,19 @@ impl Cluster {
                 may_vote: true,
                 ..NodeMemory::default()
             };
+        }
+    }
+
+    /// As the data folders of a release whose nodes kept none. All nodes must be down.
+    pub fn lose_node_memories(&mut self) {
+        for &node in self.machines() {
+            self.nodes[node].device.memory = NodeMemory::default();
+        }
+    }
+
+    pub(super) fn recall_forcing(&mut self, node: NodeId, replica: &Replica) {
+        if let Some(forcing) = replica.unremembered_forcing() {
+            (self.nodes[node].device.memory).note(self.swarm.config.database, &forcing);
         }
     }
 

@@ -35,6 +35,7 @@ mod storms;
 mod stray_roots;
 mod timelines;
 mod two_liars;
+mod unraised_forcings;
 mod verdicts;
 mod vouching;
 mod witnesses;

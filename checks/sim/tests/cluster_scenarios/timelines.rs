@@ -38,7 +38,7 @@ fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
 }
 
 /// Returns the copy that the record names though it is missing, and the two that were forced on.
-fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster) -> [NodeId; 3] {
+pub(super) fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster) -> [NodeId; 3] {
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
     let [_, one, other] = nodes;

@@ -129,7 +129,7 @@ impl Role {
     pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
         if let Answer::Swapped(record) | Answer::Current(record) = &answer
             && (record.placement_number >= cx.placement.number
-                || cx.is_placement_given_up_in(record.published_epoch))
+                || cx.is_placement_void_under(record))
         {
             cx.placement = record.placement();
         }

@@ -18,12 +18,15 @@ const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
+    let mut first_opening = Some(host.0.memory.openings.subscribe());
     host.0.memory.await_loaded().await;
     loop {
+        let opening = first_opening.take();
         let folder = identify_folder(&host, &copy).await;
         let mut saved = match host.placement_to_run(copy.id).await {
             Ok(Some(saved)) => saved,
             Ok(None) => {
+                drop(opening);
                 host.0.copies.set_running(&copy, false);
                 copy.reassigned.notified().await;
                 continue;
@@ -47,6 +50,10 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 replica.set_has_set_aside(true);
                 replica.set_restored(host.layout().is_id_bound());
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
+                if let Some(forcing) = replica.unremembered_forcing() {
+                    host.0.memory.note(copy.id, &forcing);
+                }
+                drop(opening);
                 // So that its very first report says whether the disk keeps lying.
                 replica.handle(host.now().monotonic, Input::Patrol);
                 replica.handle(host.now().monotonic, Input::Voters(host.voters()));
@@ -60,6 +67,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
             Err(error) => {
                 tracing::error!("database {}: cannot open this copy: {error}", copy.id);
                 copy.close(error.to_string());
+                drop(opening);
                 if is_not_ours(&host, &error) {
                     return;
                 }

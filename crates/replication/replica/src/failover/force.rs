@@ -22,7 +22,7 @@ const ORDER_LIFETIME: Duration = Duration::from_secs(15);
 /// Each skipped epoch stands for this many skipped versions of the assignment, and placements.
 pub(crate) const VERSIONS_PER_EPOCH: u64 = 1 << 10;
 /// No placement reaches this number unless a timeline has raised it.
-const LEAST_RAISED: u64 = Epoch::TIMELINE_GAP as u64 * VERSIONS_PER_EPOCH;
+pub(super) const LEAST_RAISED: u64 = Epoch::TIMELINE_GAP as u64 * VERSIONS_PER_EPOCH;
 /// Leaves room for over a hundred timelines.
 const MAX_FLOOR: Epoch = Epoch(7 << 29);
 
@@ -255,13 +255,6 @@ impl Context {
         self.valid_force().is_some()
     }
 
-    /// Whether `epoch` is on a later timeline than this copy's log. Its placement is void then,
-    /// though an earlier release did not outnumber it.
-    pub fn is_placement_given_up_in(&self, epoch: Epoch) -> bool {
-        let own = self.store.end().last.epoch;
-        own > Epoch(0) && epoch.starts_timeline(own) && self.placement.number < LEAST_RAISED
-    }
-
     pub(super) fn valid_force(&self) -> Option<Force> {
         let (pending, known) = (self.force.as_ref()?, self.coordinator.known.as_ref()?);
         let is_current = known.published_epoch == pending.order.published_epoch;
@@ -342,17 +335,6 @@ mod tests {
         let forced = |floor| order.above(floor).raise(first.clone()).unwrap().epoch;
         assert!(forced(archived).starts_timeline(archived));
         assert_eq!(forced(Epoch(u32::MAX)), forced(Epoch(0)));
-    }
-
-    // Known issue, expected to fail: timelines that know nothing of each other are not a gap apart.
-    #[test]
-    #[should_panic(expected = "its placement counts")]
-    fn a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement() {
-        let forced_at = |time| Epoch(1).next_timeline(time).unwrap();
-        let mut cx = Context::of_new_copy();
-        cx.store.lead(forced_at(1_800_000_000)).unwrap();
-        let is_given_up = cx.is_placement_given_up_in(forced_at(1_800_000_020));
-        assert!(is_given_up, "its placement counts");
     }
 
     // Known issue, expected to fail: without the archive, nothing that it can ask knows of the others.

@@ -16,6 +16,7 @@ mod confirmations;
 mod folders;
 mod force;
 mod rule;
+mod unraised;
 
 pub(crate) use candidate::{Candidate, Outcome};
 pub(crate) use canvass::Canvass;

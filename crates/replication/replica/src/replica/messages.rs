@@ -8,7 +8,13 @@ use crate::roles::Role;
 use crate::{EpochHistory, Message, NodeId};
 
 impl Replica {
-    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+    pub(super) fn receive(&mut self, from: NodeId, mut message: Message) {
+        if let Message::Leaderless(standing)
+        | Message::Fenced { standing, .. }
+        | Message::Follow { standing, .. } = &mut message
+        {
+            self.cx.drop_void_placement(standing);
+        }
         let is_misleading = self.is_misleading()
             || matches!(&message,
                 Message::FetchPages { epochs, .. }
@@ -43,9 +49,7 @@ impl Replica {
                     && !cx.placement.has_voter(from)
                     && !cx.is_peer(from) =>
             {
-                // The record may be about to say so.
-                let may_be_void = cx.is_placement_given_up_in(standing.timeline);
-                if cx.coordinator.known.is_some() || !may_be_void {
+                if !cx.is_placement_void_on(standing.timeline) {
                     cx.send(from, Message::Replaced(cx.placement.clone()));
                 }
             }

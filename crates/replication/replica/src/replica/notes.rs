@@ -8,6 +8,11 @@ use crate::NotedCommit;
 use crate::roles::Role;
 
 impl Replica {
+    /// For the node's memory, which must have it before it first votes.
+    pub fn unremembered_forcing(&self) -> Option<crate::Seen> {
+        self.cx.unremembered_forcing()
+    }
+
     /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.
     pub fn skips(&self) -> u64 {
         match &self.role {

@@ -3,6 +3,7 @@
 //! Both files lie on a disk that may lie, so only an intact one can refuse a node. If the owner file
 //! is lost, the folder gets a new id, and counts as new until its copies have caught up.
 
+mod owner;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use candor_process::files::FolderLock;
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
 
+use owner::Owner;
 use stamp::Stamp;
 
 const OWNER_FILE: &str = "owner";
@@ -85,12 +87,6 @@ pub enum FolderError {
     Unusable { folder: PathBuf, cause: io::Error },
 }
 
-struct Owner {
-    cluster_id: [u8; 16],
-    node: NodeId,
-    folder: DataFolderId,
-}
-
 impl DataFolder {
     pub fn claim(
         path: &Path,
@@ -150,6 +146,9 @@ impl DataFolder {
                 }
             }
         }
+        if !is_new {
+            Self::scrub_owner(path, node, layout, owner.folder);
+        }
         let claimed = Self {
             path: folder,
             id: owner.folder,
@@ -184,7 +183,7 @@ impl DataFolder {
         }
     }
 
-    /// Reads the owner file from the disk, and writes it again if it is damaged, unreadable or gone.
+    /// Reads the owner file from the disk, and writes it again if it is outdated, damaged, unreadable or gone.
     /// Otherwise the next start would take a full folder for a new one.
     pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: DataFolderId) {
         let owner = path.join(OWNER_FILE);
@@ -192,6 +191,7 @@ impl DataFolder {
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         }
         let written = match read_checked(&owner) {
+            Ok(Some(text)) if owner::admits_level_1(&text) => NEXT_OWNER_FILE,
             Ok(Some(_)) => return,
             // A folder that has been emptied is new indeed.
             Ok(None) if !owner.exists() && !has_copies(path) => return,
@@ -199,7 +199,7 @@ impl DataFolder {
             // It may be intact, so it stays until its successor is known to be.
             Err(_) => NEXT_OWNER_FILE,
         };
-        tracing::warn!(folder = %path.display(), "the owner file is damaged, and is written again");
+        tracing::warn!(folder = %path.display(), "the owner file is damaged or outdated, and is written again");
         Self::write_owner(path, written, node, layout, folder);
         let next = path.join(NEXT_OWNER_FILE);
         if written == NEXT_OWNER_FILE && matches!(read_checked(&next), Ok(Some(_))) {
@@ -260,38 +260,6 @@ fn describe(layout: &Layout) -> String {
         nodes.join(" "),
         hex::encode(layout.secret_fingerprint)
     )
-}
-
-impl Owner {
-    fn check(&self, path: &Path, node: NodeId, layout: &Layout) -> Result<(), FolderError> {
-        let folder = path.to_owned();
-        if self.cluster_id != layout.cluster_id {
-            let found = hex::encode(self.cluster_id);
-            return Err(FolderError::OtherCluster { folder, found });
-        }
-        if self.node != node {
-            let found = self.node;
-            return Err(FolderError::OtherNode { folder, found });
-        }
-        Ok(())
-    }
-
-    fn to_text(&self) -> String {
-        let cluster = hex::encode(self.cluster_id);
-        format!(
-            "cluster {cluster}\nnode {}\nfolder {}",
-            self.node, self.folder
-        )
-    }
-
-    fn parse(text: &str) -> Option<Self> {
-        let mut values = text.split_whitespace().skip(1).step_by(2);
-        Some(Self {
-            cluster_id: hex::FromHex::from_hex(values.next()?).ok()?,
-            node: NodeId(values.next()?.parse().ok()?),
-            folder: DataFolderId(u64::from_str_radix(values.next()?, 16).ok()?),
-        })
-    }
 }
 
 fn with_checksum(body: &str) -> String {

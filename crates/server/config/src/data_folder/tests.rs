@@ -144,3 +144,26 @@ fn a_garbled_owner_file_is_written_again() {
         assert!(!claim(folder.path()).unwrap().is_new);
     }
 }
+
+#[test]
+fn the_owner_file_alone_keeps_level_1_out_and_the_folder_keeps_its_id() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, cluster) = (folder.path(), hex::encode(layout().cluster_id));
+    write_checked(
+        path,
+        OWNER_FILE,
+        &format!("cluster {cluster}\nnode 1\nfolder ab"),
+    )
+    .unwrap();
+    for _ in 0..2 {
+        assert_eq!(claim(path).unwrap().id, DataFolderId(0xab));
+    }
+    // Those builds read every second word, and refuse a folder only if all three parse.
+    let text = read_checked(&path.join(OWNER_FILE)).unwrap().unwrap();
+    let words = Vec::from_iter(text.split_whitespace());
+    assert!(hex::decode(words[1]).unwrap().len() == 16 && words[1] != cluster);
+    assert_eq!(
+        (words[3], u64::from_str_radix(words[5], 16)),
+        ("1", Ok(0xab))
+    );
+}

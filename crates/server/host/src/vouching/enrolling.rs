@@ -19,6 +19,8 @@ pub(crate) async fn enrol(host: Host) {
     let (memory, mut enrolment) = (&host.0.memory, Enrolment::default());
     memory.await_loaded().await;
     host.0.roster.await_admission().await;
+    // Their logs may tell of a forcing from before nodes kept a memory.
+    memory.openings.closed().await;
     while !memory.live.lock().may_vote {
         if !host.uses_memory() || !try_round(&host, &mut enrolment).await {
             sleep(ASK_AGAIN_AFTER).await;

@@ -31,6 +31,8 @@ pub(crate) struct Memory {
     polls: Mutex<BTreeMap<(NodeId, DatabaseId), Poll>>,
     /// The memory or the set of nodes has changed.
     pub changed: Notify,
+    /// Each copy holds a receiver until it has first been opened, or has failed to be.
+    pub openings: watch::Sender<()>,
 }
 
 impl Memory {

@@ -1,0 +1,71 @@
+//! 509fc70 forced a database on, and the copies that it left out start together with the others.
+
+use candor_sim::cluster::MACHINES;
+
+use super::moves::{NEW, OTHER_NEW, move_copy};
+use super::timelines::{force_after_a_restore, force_the_copies_that_were_rebuilt};
+use super::*;
+
+/// The second forcing knows nothing of the first, so their timelines are only seconds apart.
+fn force_twice(cluster: &mut Cluster) -> [NodeId; 3] {
+    let [named, one, other] = NODES;
+    cluster.judge_by_clients_alone();
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    force_after_a_restore(cluster, [named, one]);
+    move_copy(cluster, other, NEW);
+    cluster.kill(one);
+    move_copy(cluster, one, OTHER_NEW);
+    cluster.run_for(SECOND);
+    MACHINES.into_iter().for_each(|node| cluster.kill(node));
+    cluster.wipe_disk(one);
+    cluster.lose_node_memories();
+    force_after_a_restore(cluster, [one, other]);
+    NODES
+}
+
+fn upgrade(force: fn(&mut Cluster) -> [NodeId; 3], harm_coordinator: fn(&mut Cluster)) {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    Sabotage::set(Some(Sabotage::KeepPlacementNumber));
+    let [_, one, other] = force(&mut cluster);
+    let timeline = cluster.replica(one).store().timeline();
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    Sabotage::set(None);
+    cluster.lose_node_memories();
+    harm_coordinator(&mut cluster);
+    MACHINES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(30 * SECOND);
+    let active = cluster.active().expect("it waits");
+    assert_eq!(
+        cluster.replica(active).store().timeline(),
+        timeline,
+        "taken back"
+    );
+    assert_delivers_within(&mut cluster, one, 3 * SECOND);
+}
+
+#[test]
+fn the_forced_copies_go_on_though_the_coordinator_was_restored() {
+    upgrade(
+        force_the_copies_that_were_rebuilt,
+        Cluster::restore_coordinator_visibly,
+    );
+}
+
+#[test]
+fn the_forced_copies_go_on_though_the_coordinator_went_back_unseen() {
+    upgrade(
+        force_the_copies_that_were_rebuilt,
+        Cluster::restore_coordinator,
+    );
+}
+
+#[test]
+fn copies_on_a_forgotten_timeline_yield_to_them() {
+    upgrade(force_twice, |_| {});
+}
+
+#[test]
+fn copies_on_a_forgotten_timeline_yield_though_the_coordinator_was_restored() {
+    upgrade(force_twice, Cluster::restore_coordinator_visibly);
+}
