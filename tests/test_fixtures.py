@@ -166,8 +166,9 @@ class GoingBack(FixtureCase):
 
         def layouts():
             texts = [it.read_text() for it in sorted(HOME.glob("cluster/node*/data/layout"))]
-            return [it.splitlines()[0].removesuffix(", and only a newer release may open it") for it in texts]
+            return [it.partition("\n")[0].removesuffix(", and only a newer release may open it") for it in texts]
 
         [accepted] = set(layouts())
         self.cluster.start()
-        self.assertEqual(layouts(), [f"{accepted} (format level 3, which only a newer release may open)"] * 3)
+        raised = [f"{accepted} (format level 3, which only a newer release may open)"] * 3
+        wait_until(lambda: layouts() == raised, lambda: f"{raised}, not {layouts()}")

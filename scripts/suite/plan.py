@@ -17,6 +17,7 @@ CORES_PER_TEST_THREAD = 4
 SIGNS_OF_SABOTAGED_BUILD = ("SABOTAGED", "target/sabotaged")
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
+PREVIOUS_LEVEL = "build-previous-level"
 S3_SERVER, TEST_BINARIES = "install-s3-server", "build-tests"
 CARGO_TEST = "cargo test --locked --workspace"
 CLIPPY = "cargo clippy --locked --workspace --all-targets --features candor-fuzz/libfuzzer -- -D warnings"
@@ -39,6 +40,7 @@ class Plan:
         slow_builds = [
             step(S3_SERVER, "scripts/install-s3-server"),
             step(SABOTAGED, "scripts/build-sabotaged", RELEASE, niceness=BUILD_NICENESS),
+            step(PREVIOUS_LEVEL, "scripts/build-previous-level", RELEASE, niceness=BUILD_NICENESS),
         ]
         return [
             step(RELEASE, "cargo build --locked --release"),
@@ -72,6 +74,8 @@ class Plan:
         needs = [RELEASE] if self.is_quick else [RELEASE, S3_SERVER]
         if any(sign in source for sign in SIGNS_OF_SABOTAGED_BUILD):
             needs.append(SABOTAGED)
+        if "target/previous-level" in source:
+            needs.append(PREVIOUS_LEVEL)
         return Job(
             name,
             classes.class_of(name, source, self.recorded.get(name)),

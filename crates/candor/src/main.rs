@@ -14,7 +14,17 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const VERSION: &str = concat!(
+    env!("CARGO_PKG_VERSION"),
+    " (commit ",
+    env!("BUILT_FROM_COMMIT"),
+    ")"
+);
+const LEVEL: u64 = candor_mail::LEVEL - cfg!(feature = "previous-level") as u64;
+
 fn run() -> anyhow::Result<()> {
+    let (version, level) = (VERSION.to_owned(), LEVEL);
+    candor_cluster::Build { version, level }.declare();
     #[cfg(feature = "sabotage")]
     sabotage::switch_on()?;
     cli::Arguments::parse().run()

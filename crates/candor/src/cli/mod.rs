@@ -21,7 +21,9 @@ mod node;
 mod put_back;
 mod quarantine;
 pub mod restore;
+mod restored_level;
 pub mod status;
+pub mod upgrade;
 mod user;
 pub mod verify;
 pub mod words;
@@ -47,7 +49,7 @@ use client::Target;
 #[derive(Parser)]
 #[command(
     name = "candor",
-    version = concat!(env!("CARGO_PKG_VERSION"), " (commit ", env!("BUILT_FROM_COMMIT"), ")"),
+    version = crate::VERSION,
     after_help = "Start with `candor drill` or `candor dev`.\n\n\
                   Exit codes: 0 done, 1 failed, 2 bad usage, 3 `verify` found damage that remains.\n\
                   CANDOR_LOG sets what a node logs, for example to `debug`."
@@ -94,6 +96,13 @@ enum Command {
     },
     /// Even out the copies and the actives over the nodes, while mail flows
     Rebalance(fleet::Order),
+    /// Show where an upgrade stands, or finish it
+    Upgrade {
+        #[command(subcommand)]
+        command: Option<upgrade::Command>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// List the faults that the disks were caught in, and how each was repaired
     #[command(after_help = incidents::KINDS)]
     Incidents {
@@ -201,6 +210,7 @@ impl Command {
             Self::Node { .. } => unreachable!("a node makes its own runtime"),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
             Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
+            Self::Upgrade { command, target } => upgrade::run(&target.client()?, command).await,
             Self::Rebalance(order) => order.rebalance().await,
             Self::Incidents {
                 limit,

@@ -125,10 +125,16 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     identity.keys.cluster_id = layout.cluster_id;
     for &node in &layout.nodes {
         // So that the folder refuses another node's config, or one that was not edited.
-        DataFolder::claim(&dir.join(format!("node{node}/data")), node, &layout)?;
+        DataFolder::claim(
+            &dir.join(format!("node{node}/data")),
+            node,
+            &layout,
+            candor_cluster::Build::this().level,
+        )?;
     }
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
+    let mut level = 0;
     for database in layout.database_ids() {
         let open = |node: NodeId| {
             let folder = dir.join(format!("node{node}/data"));
@@ -147,6 +153,8 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         }
         let (archived, at) = (archived_identity(history, database), options.at);
         let at = at.unwrap_or(UnixMs::LATEST);
+        let its_level = super::restored_level::find(history, database, at).await?;
+        level = its_level.max(level);
         let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
         match restored.await {
             Ok(restored) => tell(database, &restored),
@@ -155,6 +163,9 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             }
             Err(error) => bail!("{error}. Nothing was restored"),
         }
+    }
+    for node in &layout.nodes {
+        DataFolder::raise_level(&dir.join(format!("node{node}/data")), level)?;
     }
     Ok(identity)
 }

@@ -50,6 +50,7 @@ pub fn render(status: &ClusterStatus) -> String {
         nodes.join(", "),
         status.answered_by
     );
+    text += &super::upgrade::versions(&status.nodes);
     text += &format!("\n{}", table(header, status.databases.iter().map(row)));
     let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
     notes.extend(super::database::notes(status));

@@ -5,6 +5,7 @@ mod identity;
 mod manifest;
 mod nodes;
 mod plan;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -174,6 +175,7 @@ async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Res
     let prepare = async {
         await_health(&client).await;
         archive::begin(plan, manifest.client()?).await;
+        upgrade::reach_own_level(&client).await;
         ensure_users(&client, options).await?;
         await_health(&client).await;
         await_level_copies(&client).await;

@@ -65,6 +65,8 @@ pub enum ApiError {
     Misplaced(String),
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
+    #[error("the upgrade cannot finish: {0}. Nothing was changed")]
+    CannotFinishUpgrade(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
     ForceUnfinished(DatabaseId),
     #[error(
@@ -105,6 +107,7 @@ impl IntoResponse for ApiError {
             | Self::CannotDrain(..)
             | Self::Misplaced(_)
             | Self::CannotForce(_)
+            | Self::CannotFinishUpgrade(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
                 StatusCode::SERVICE_UNAVAILABLE

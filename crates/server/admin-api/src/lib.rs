@@ -25,6 +25,7 @@ pub mod status;
 pub mod switchover;
 pub mod test_users;
 pub mod transfer;
+pub mod upgrade;
 pub mod user_restore;
 pub mod users;
 
@@ -105,6 +106,8 @@ impl Admin {
             .route("/v1/passwd-file", post(import::run))
             .route("/v1/quarantine", get(quarantine::show))
             .route("/v1/repair", get(repair::show).put(repair::change))
+            .route("/v1/upgrade", get(upgrade::show))
+            .route("/v1/upgrade/finish", post(upgrade::finish))
             .route("/v1/users", get(users::list).post(users::add))
             .route(
                 "/v1/users/{address}",

@@ -5,6 +5,7 @@ mod coordinator;
 mod crowd;
 mod first_racks;
 mod layout;
+mod levels;
 mod links;
 mod membership;
 mod storage_secret;
@@ -17,8 +18,10 @@ pub use coordinator::{
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};
+pub use levels::{Build, BuildTooOld, Levels};
 pub use links::keyring::{Keyring, LinkKey, PublicLinkKey};
 pub use links::losses::silence_of;
+pub use links::old_peers::find_old_peers;
 pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,

@@ -68,10 +68,15 @@ pub struct HostSettings {
     pub identify_folder: IdentifyFolder,
     /// Until it admits this process, the copies do not ask the coordinator, and so do nothing.
     pub roster: Roster,
+    /// The format level that the data folder has recorded.
+    pub level: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
+    pub build: candor_cluster::Build,
+    /// See [`Host::level`].
+    pub level: u64,
     pub copies: BTreeMap<DatabaseId, CopyReport>,
     /// Of the databases that are active here, and have lost pages.
     pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
@@ -109,6 +114,7 @@ pub(crate) struct Shared {
     pub admission: Arc<SharedAdmission>,
     pub clocks: Clocks,
     pub node_numbers: NodeNumbers,
+    pub level: crate::level::KnownLevel,
     pub space_is_due: Notify,
     pub redirect_waits: Notify,
     pub recorder: Recorder,
@@ -164,6 +170,7 @@ impl Host {
             admission: SharedAdmission::start(),
             clocks: Clocks::default(),
             node_numbers: NodeNumbers::default(),
+            level: Default::default(),
             space_is_due: Notify::new(),
             redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
@@ -196,6 +203,7 @@ impl Host {
             fatal: watch::Sender::new(None),
             layout,
         }));
+        host.0.level.learn(settings.level);
         host.0.pacer.set(settings.repair);
         crate::incidents::keep_spell(&host, &settings.data_folder);
         for id in host.layout().database_ids() {
@@ -205,6 +213,7 @@ impl Host {
         }
         host.0.links.start(peer_listener, Arc::new(host.clone()));
         tokio::spawn(vouching::keep_saving(host.clone(), settings.data_folder));
+        tokio::spawn(crate::level::keep(host.clone()));
         tokio::spawn(vouching::enrol(host.clone()));
         tokio::spawn(moving::find_moved_copies(host.clone()));
         tokio::spawn(host.0.coordinator.clone().keep_up());
@@ -391,6 +400,8 @@ impl Host {
             (report.page_count > 0).then_some((id, report))
         });
         NodeReport {
+            build: candor_cluster::Build::this().clone(),
+            level: self.level(),
             quarantines: quarantines.collect(),
             copies: copies.collect(),
             set_aside: self.0.set_aside.entries(),

@@ -14,6 +14,7 @@ mod health;
 mod host;
 mod incidents;
 mod keeper;
+mod level;
 mod lifecycle;
 mod members;
 mod moving;

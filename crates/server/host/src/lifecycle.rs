@@ -57,7 +57,9 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 // So that its very first report says whether the disk keeps lying.
                 replica.handle(host.now().monotonic, Input::Patrol);
                 replica.handle(host.now().monotonic, Input::Voters(host.voters()));
-                let database = Database::new(replica).with_shares(host.0.shares.clone());
+                let database = Database::new(replica)
+                    .with_shares(host.0.shares.clone())
+                    .with_cluster_level(host.0.level.value.clone());
                 copy.open(&host, database);
                 // They may have changed while it had no way to hear of that.
                 copy.drive(&host, [Work::Input(Input::Voters(host.voters()))]);

@@ -5,14 +5,32 @@
 
 use std::time::Duration;
 
-use candor_cluster::{Coordinator, CoordinatorError};
-use candor_config::DataFolder;
+use candor_cluster::{Coordinator, CoordinatorError, PeerTls, find_old_peers};
+use candor_config::{Config, DataFolder};
 use candor_host::Host;
 use tokio::time::sleep;
 
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const COMPARE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// There is no way back from converting a folder, and the nodes of its old build could not link to this one.
+pub async fn refuse_to_skip_a_level(config: &Config, tls: Option<&PeerTls>) -> anyhow::Result<()> {
+    let path = config.data_dir.clone();
+    if !tokio::task::spawn_blocking(move || DataFolder::needs_conversion(&path)).await? {
+        return Ok(());
+    }
+    let peers = (config.cluster.members.iter()).map(|(&id, node)| (id, node.peer.clone()));
+    let old = find_old_peers(config.node, peers, tls).await;
+    anyhow::ensure!(
+        old.is_empty(),
+        "this step would skip a format level: nodes {:?} still run a release that cannot run beside \
+         this one. Nothing was changed. Start this node's old release again, or stop all nodes \
+         before you upgrade them",
+        Vec::from_iter(old.iter().map(|node| node.0))
+    );
+    Ok(())
+}
 
 /// Asks until the coordinator has answered. The only error is a mismatch.
 pub async fn check(coordinator: &Coordinator, is_proved: bool) -> Result<(), CoordinatorError> {
@@ -45,8 +63,6 @@ pub async fn keep(host: &Host, coordinator: &Coordinator, folder: &DataFolder) -
             () = await_commit(host) => remember(host, folder),
             mismatch = await_mismatch(coordinator) => return mismatch,
         }
-    } else if folder.admits_older_builds {
-        remember(host, folder);
     }
     let mut fresh_starts = coordinator.fresh_starts();
     if let Err(mismatch) = check(coordinator, true).await {

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use candor_admin_api::faults::Injector;
-use candor_cluster::{Coordinator, Roster};
+use candor_cluster::{Build, Coordinator, Roster};
 use candor_config::Config;
 use candor_config::DataFolder;
 use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
@@ -88,15 +88,16 @@ async fn serve(
         config.node,
         config.cluster.layout(),
     );
+    layout::refuse_to_skip_a_level(&config, tls.peers.as_ref()).await?;
     // On a thread, so that a hung disk does not keep a signal from being heard.
-    let claim = move || DataFolder::claim(&path, node, &layout);
+    let claim = move || DataFolder::claim(&path, node, &layout, Build::this().level);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
     let unlabelled = match &archive {
         Some((history, _)) => known_archive::keep(history, &config, folder.path.clone()).await?,
         None => None,
     };
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
-    tokio::spawn(mounts.clone().keep_scrubbing_owner());
+    let scrubbed = mounts.clone();
     let settings = config.clone();
     let disk = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let databases = config.cluster.layout().database_ids().collect();
@@ -154,8 +155,10 @@ async fn serve(
         data_folder: config.data_dir.clone(),
         identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
         roster: roster.clone(),
+        level: folder.level,
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
+    tokio::spawn(scrubbed.keep_scrubbing(host.clone()));
     tokio::spawn(files.clone().keep_looking(host.clone()));
     memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
     if let Some((history, settings)) = archive {
@@ -177,7 +180,7 @@ async fn serve(
     shutdown.host.get_or_init(|| host.clone());
     tracing::info!(
         node = %config.node,
-        version = env!("CARGO_PKG_VERSION"),
+        version = Build::this().version,
         data_dir = %config.data_dir.display(),
         imap = %config.listen.imap,
         lmtp = %config.listen.lmtp,

@@ -9,14 +9,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_cluster::Layout;
+use candor_cluster::{Build, Layout};
 use candor_config::Config;
 use candor_config::data_folder::{DataFolder, FolderError};
+use candor_host::Host;
 use candor_process::files::{FolderLock, Inode};
 use candor_replica::{DataFolderId, NodeId};
 use parking_lot::Mutex;
 
-const OWNER_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Mounts {
     path: PathBuf,
@@ -36,22 +37,26 @@ impl Mounts {
         }
     }
 
-    /// Never returns. A disk can lose the owner file's one write like any other.
-    pub async fn keep_scrubbing_owner(self: Arc<Self>) {
+    /// Never returns. A disk can lose the one write of the owner or layout file like any other.
+    pub async fn keep_scrubbing(self: Arc<Self>, host: Host) {
+        let mut rises = host.level_rises();
         loop {
-            tokio::time::sleep(OWNER_SCRUB_INTERVAL).await;
-            let mounts = self.clone();
-            let _ = tokio::task::spawn_blocking(move || mounts.scrub_owner()).await;
+            let (mounts, level) = (self.clone(), host.level());
+            let _ = tokio::task::spawn_blocking(move || mounts.scrub(level)).await;
+            let _ = tokio::time::timeout(SCRUB_INTERVAL, rises.changed()).await;
         }
     }
 
-    fn scrub_owner(&self) {
+    fn scrub(&self, level: u64) {
         let inode = std::fs::metadata(&self.path).ok().map(|it| Inode::of(&it));
         let id = (self.claimed.lock().iter())
             .find(|(known, folder)| Some(*known) == inode && !folder.is_unread)
             .map(|(_, folder)| folder.id);
         if let Some(id) = id {
             DataFolder::scrub_owner(&self.path, self.node, &self.layout, id);
+            if let Err(error) = DataFolder::raise_level(&self.path, level) {
+                tracing::warn!(%error, folder = %self.path.display(), "cannot write the layout file");
+            }
         }
     }
 
@@ -76,7 +81,8 @@ impl Mounts {
             DataFolder::restore_owner(&self.path, self.node, &self.layout, folder.id);
             return Ok(folder.id);
         }
-        let (folder, lock) = DataFolder::claim(&self.path, self.node, &self.layout)?;
+        let (folder, lock) =
+            DataFolder::claim(&self.path, self.node, &self.layout, Build::this().level)?;
         tracing::warn!(
             "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \
              unmounted, mount it again. The copies catch up from the others",

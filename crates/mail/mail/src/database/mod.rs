@@ -19,6 +19,8 @@ mod tests;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica, Witness};
@@ -96,7 +98,7 @@ pub struct Database {
     claims: Claims,
     upkeep: Upkeep,
     stride: Stride,
-    cluster_level: u64,
+    cluster_level: Option<Arc<AtomicU64>>,
     outputs: VecDeque<Output>,
 }
 
@@ -124,7 +126,7 @@ impl Database {
             claims: Claims::default(),
             upkeep: Upkeep::default(),
             stride: Stride::USUAL,
-            cluster_level: crate::LEVEL,
+            cluster_level: None,
             outputs: VecDeque::new(),
         }
     }
@@ -140,9 +142,13 @@ impl Database {
         Self { shares, ..self }
     }
 
-    /// The format level that every node is known to read. A new database starts at it.
-    pub fn start_at(&mut self, level: u64) {
-        self.cluster_level = level;
+    /// The format level that every node is known to read. It only rises, and the next change follows it.
+    pub fn with_cluster_level(self, level: Arc<AtomicU64>) -> Self {
+        let cluster_level = Some(level);
+        Self {
+            cluster_level,
+            ..self
+        }
     }
 
     /// When it wants to be polled, even if nothing comes in.
@@ -365,7 +371,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
-            cluster_level: self.cluster_level,
+            cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }
 

@@ -16,7 +16,7 @@ pub(crate) struct Time {
     /// How long the active has served in this epoch, by its monotonic clock.
     pub served_seconds: u64,
     /// The format level that every node is known to read.
-    pub cluster_level: u64,
+    pub cluster_level: Option<u64>,
 }
 
 impl Time {

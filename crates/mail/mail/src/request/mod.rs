@@ -248,7 +248,7 @@ pub(crate) fn resume(
 ) -> Result<Progress> {
     match Mailbox::find(pages, address)? {
         Some(mailbox) if mailbox.header.has_long_change => {
-            level::enter(pages, level::LOWEST_WRITTEN_LEVEL)?;
+            level::enter(pages, None)?;
             long_change::resume(pages, mailbox, stride)
         }
         _ => Ok(Progress::Done),

@@ -27,14 +27,18 @@ pub(crate) fn allows(pages: &mut dyn ReadPages, level: u64) -> Result<bool> {
     Ok(of(pages)? >= level)
 }
 
-/// Before a receipt is left. A database that has never had one starts at the cluster's level.
-pub(crate) fn enter(pages: &mut dyn WritePages, cluster_level: u64) -> Result<()> {
-    match records::get(pages, TREE, KEY)? {
-        Some(found) => check(found),
-        None if records::keys(pages, TREE, KeyRange::all(), 1)?.is_empty() => {
-            set(pages, cluster_level)
-        }
-        None => set(pages, LOWEST_WRITTEN_LEVEL),
+/// Before a change. A database that is below its cluster follows it, as after a forcing or the loss
+/// of this page. Outside a cluster, one that has never changed starts at this build's level.
+pub(crate) fn enter(pages: &mut dyn WritePages, cluster_level: Option<u64>) -> Result<()> {
+    let found = records::get(pages, TREE, KEY)?;
+    let level = match found.max(cluster_level) {
+        None if records::keys(pages, TREE, KeyRange::all(), 1)?.is_empty() => LEVEL,
+        known => known.unwrap_or(0).max(LOWEST_WRITTEN_LEVEL),
+    };
+    check(level)?;
+    match found == Some(level) {
+        true => Ok(()),
+        false => set(pages, level),
     }
 }
 

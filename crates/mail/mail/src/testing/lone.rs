@@ -66,7 +66,7 @@ impl Lone {
             timeline: self.store.timeline(),
             skips: self.skips,
             served_seconds: self.served_seconds,
-            cluster_level: crate::LEVEL,
+            cluster_level: None,
         }
     }
 

@@ -38,6 +38,11 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub id: NodeId,
     pub up: bool,
+    /// Its release and commit, and the highest format level that those read. Set while it is up.
+    pub version: Option<String>,
+    pub build_level: Option<u64>,
+    /// The cluster's format level, if it is up and has heard of that.
+    pub level: Option<u64>,
     pub rack: String,
     /// It is to have no copy. `GET /v1/fleet` shows how far that is.
     pub draining: bool,

@@ -42,6 +42,9 @@ impl Survey {
         NodeStatus {
             id,
             up,
+            version: self.report(id).map(|it| it.build.version.clone()),
+            build_level: self.report(id).map(|it| it.build.level),
+            level: self.report(id).map(|it| it.level).filter(|&it| it > 0),
             rack: String::new(),
             draining: false,
             old_copies: Vec::new(),

@@ -68,6 +68,8 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
         Some((
             node,
             NodeReport {
+                build: Default::default(),
+                level: 0,
                 set_aside: Vec::new(),
                 read_path: Default::default(),
                 space: None,

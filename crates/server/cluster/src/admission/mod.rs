@@ -17,7 +17,7 @@ use candor_replica::NodeId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::{Coordinator, CoordinatorError};
+use crate::{Build, Coordinator, CoordinatorError, Orders};
 pub use record::{NodeRecord, Process};
 pub use roster::{Credential, Roster};
 pub use rule::Refusal;
@@ -101,6 +101,17 @@ impl Applicant {
         // without it could activate its copies with a clone's.
         if !roster.is_listed() {
             return Ok(None);
+        }
+        if !roster.is_admitted() {
+            let mut entered = Ok(());
+            let enter = |orders: &mut Orders| {
+                entered = orders.levels.enter(self.node, Build::this().level);
+                Ok::<_, CoordinatorError>(())
+            };
+            coordinator.change_orders(enter).await?;
+            if let Err(too_old) = entered {
+                return Ok(Some(Refusal::TooOld(too_old)));
+            }
         }
         let last = stored.record.as_ref().and_then(|it| it.process.clone());
         let was_deleted = stored.record.is_none() && roster.is_admitted();

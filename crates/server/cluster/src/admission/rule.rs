@@ -49,6 +49,8 @@ pub enum Refusal {
          coordinator of its own"
     )]
     Running { node: NodeId, record: NodeRecord },
+    #[error(transparent)]
+    TooOld(crate::BuildTooOld),
 }
 
 /// | the record                                  | this process                          |

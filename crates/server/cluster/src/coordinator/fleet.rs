@@ -11,7 +11,7 @@ use super::backend::{Swap, Transaction};
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
-use crate::Membership;
+use crate::{Levels, Membership};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -23,6 +23,7 @@ pub struct Orders {
     /// The same for the actives alone. The planner sets it whenever it moves a copy.
     pub evening_actives: bool,
     pub members: Membership,
+    pub levels: Levels,
 }
 
 impl Orders {

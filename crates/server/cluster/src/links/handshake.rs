@@ -14,13 +14,15 @@ use std::{fmt, io};
 
 use candor_replica::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::keyring::Keyring;
+use crate::Build;
 
 const MAGIC: [u8; 8] = *b"candorlk";
-const VERSION: u16 = 13;
+/// Of the handshake. Frames change with the format level instead: `docs/design/formats.md`.
+const VERSION: u8 = 14;
 
 /// The key that every node of a cluster holds.
 #[derive(Clone)]
@@ -78,7 +80,12 @@ pub enum HandshakeError {
     )]
     NotCandor,
     #[error("the other end speaks link version {0} and this node {VERSION}; run matching releases")]
-    Version(u16),
+    Version(u8),
+    #[error(
+        "the other end's build is of format level {theirs} and this one of level {ours}. Only \
+         neighbouring levels run together; upgrade one level at a time"
+    )]
+    Level { theirs: u8, ours: u8 },
     #[error("wrong node: node {meant} was dialled and node {found} answered; check the addresses")]
     WrongNode { meant: NodeId, found: NodeId },
     #[error("the caller says it is node {0}, which is no peer of this node; check the layout")]
@@ -117,7 +124,9 @@ impl From<io::Error> for HandshakeError {
 #[repr(C)]
 struct Hello {
     magic: [u8; 8],
-    version: U16,
+    version: u8,
+    /// The highest that the sender's build reads.
+    level: u8,
     from: U32,
     to: U32,
     run: U64,
@@ -131,7 +140,8 @@ impl Hello {
     fn new(me: &Identity, to: NodeId, purpose: Purpose) -> Self {
         Self {
             magic: MAGIC,
-            version: VERSION.into(),
+            version: VERSION,
+            level: Build::this().level as u8,
             from: me.node.0.into(),
             to: to.0.into(),
             run: me.run.0.into(),
@@ -167,7 +177,11 @@ impl Hello {
     /// Compares the other end's hello with our own.
     fn check(&self, own: &Hello) -> Result<(), HandshakeError> {
         if self.version != own.version {
-            return Err(HandshakeError::Version(self.version.get()));
+            return Err(HandshakeError::Version(self.version));
+        }
+        let (theirs, ours) = (self.level, own.level);
+        if theirs.abs_diff(ours) > 1 {
+            return Err(HandshakeError::Level { theirs, ours });
         }
         for (meant, found) in [(own.to, self.from), (self.to, own.from)] {
             if meant != found {

@@ -10,6 +10,7 @@ pub(crate) mod handshake;
 pub(crate) mod keyring;
 mod lane;
 pub(crate) mod losses;
+pub(crate) mod old_peers;
 mod peer;
 mod queue;
 #[cfg(test)]

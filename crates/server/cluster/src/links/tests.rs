@@ -117,6 +117,12 @@ async fn each_mismatch_is_named() {
 
     let outcomes = shake(&node(1), &node(2), |_, message| message[8] = 4).await;
     assert!(matches!(outcomes, (Err(E::Version(4)), Err(E::Version(4)))));
+
+    let outcomes = shake(&node(1), &node(2), |_, message| message[9] += 2).await;
+    assert!(matches!(
+        outcomes,
+        (Err(E::Level { .. }), Err(E::Level { .. }))
+    ));
 }
 
 #[tokio::test]

@@ -11,10 +11,11 @@ mod tests;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use candor_cluster::{Layout, Membership};
-use candor_mail::LEVEL;
+use candor_mail::LOWEST_WRITTEN_LEVEL;
 use candor_process::files::FolderLock;
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
@@ -45,8 +46,8 @@ pub struct DataFolder {
     pub is_unread: bool,
     /// It has held mail under the config's layout, which is therefore the right one.
     pub knows_layout: bool,
-    /// Its layout file could not be given this build's level, so older builds would still open it.
-    pub admits_older_builds: bool,
+    /// The cluster's format level is at least this. Zero if the folder is new.
+    pub level: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,18 +81,25 @@ pub enum FolderError {
     RestoredForAnother(String),
     #[error(
         "the data folder {folder} is at format level {found}, and this build reads up to level \
-         {LEVEL}; nothing was changed. Run the newer release that wrote it"
+         {build}; nothing was changed. No node can go back after `candor upgrade finish`. Run the \
+         newer release"
     )]
-    NewerLevel { folder: PathBuf, found: u64 },
+    NewerLevel {
+        folder: PathBuf,
+        found: u64,
+        build: u64,
+    },
     #[error("cannot use the data folder {folder}: {cause}")]
     Unusable { folder: PathBuf, cause: io::Error },
 }
 
 impl DataFolder {
+    /// For a build that reads up to the level `build`.
     pub fn claim(
         path: &Path,
         node: NodeId,
         layout: &Layout,
+        build: u64,
     ) -> Result<(Self, FolderLock), FolderError> {
         if layout.is_id_bound_to_another() {
             return Err(FolderError::RestoredForAnother(describe(layout)));
@@ -107,11 +115,16 @@ impl DataFolder {
         let is_readable = owner_text.is_ok();
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
         let stamp_text = read_checked(&path.join(LAYOUT_FILE));
+        let has_lost_stamp = !matches!(stamp_text, Ok(Some(_))) && has_copies(path);
         let is_stamp_readable = stamp_text.is_ok();
         let stamp = (stamp_text.ok().flatten()).map_or_else(Stamp::default, |it| Stamp::parse(&it));
-        if stamp.level > LEVEL {
+        if stamp.level > build {
             let found = stamp.level;
-            return Err(FolderError::NewerLevel { folder, found });
+            return Err(FolderError::NewerLevel {
+                folder,
+                found,
+                build,
+            });
         }
         if let Some(owner) = &owner {
             owner.check(path, node, layout)?;
@@ -124,9 +137,14 @@ impl DataFolder {
                 configured,
             });
         }
-        // Before anything else is written there.
-        let raise = || write_checked(path, LAYOUT_FILE, &Stamp::text(stamp.layout.as_deref()));
-        let admits_older_builds = stamp.level < LEVEL && !(is_stamp_readable && raise().is_ok());
+        let level = match stamp.level {
+            0 if !has_lost_stamp => 0,
+            found => found.max(LOWEST_WRITTEN_LEVEL),
+        };
+        // Before anything else is written there. After a failure, the node's scrub tries again.
+        if is_stamp_readable {
+            _ = add_to_stamp(path, None, level);
+        }
         let is_new = owner.is_none();
         let owner = owner.unwrap_or_else(|| Owner {
             cluster_id: layout.cluster_id,
@@ -156,7 +174,7 @@ impl DataFolder {
             is_new,
             is_unread: !is_readable,
             knows_layout: stamp.layout.is_some(),
-            admits_older_builds,
+            level,
         };
         Ok((claimed, lock))
     }
@@ -177,7 +195,7 @@ impl DataFolder {
     pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: DataFolderId) {
         if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
             if matches!(path.join(LAYOUT_FILE).try_exists(), Ok(false)) {
-                _ = write_checked(path, LAYOUT_FILE, &Stamp::text(None));
+                _ = write_checked(path, LAYOUT_FILE, &Stamp::text(None, 0));
             }
             Self::write_owner(path, OWNER_FILE, node, layout, folder);
         }
@@ -231,13 +249,36 @@ impl DataFolder {
         write_checked(path, MEMBERS_FILE, &serde_json::to_string(members)?)
     }
 
-    /// From now on the folder refuses any other layout, and older builds.
+    /// From now on the folder refuses any other layout.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
-        write_checked(
-            &self.path,
-            LAYOUT_FILE,
-            &Stamp::text(Some(&describe(layout))),
-        )
+        add_to_stamp(&self.path, Some(describe(layout)), self.level)
+    }
+
+    /// From now on the folder refuses builds below `level`. A lost layout file is written again.
+    pub fn raise_level(path: &Path, level: u64) -> io::Result<()> {
+        match path.join(OWNER_FILE).try_exists()? {
+            true => add_to_stamp(path, None, level),
+            // It has been emptied.
+            false => Ok(()),
+        }
+    }
+
+    /// Whether claiming it would raise its level, and so shut out the build that wrote it.
+    pub fn needs_conversion(path: &Path) -> bool {
+        let text = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
+        text.is_some_and(|it| (1..LOWEST_WRITTEN_LEVEL).contains(&Stamp::parse(&it).level))
+    }
+}
+
+fn add_to_stamp(path: &Path, layout: Option<String>, level: u64) -> io::Result<()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    let found = read_checked(&path.join(LAYOUT_FILE))?;
+    let stamp = found.as_deref().map_or_else(Stamp::default, Stamp::parse);
+    let text = Stamp::text(layout.or(stamp.layout).as_deref(), level.max(stamp.level));
+    match found.as_ref() == Some(&text) {
+        true => Ok(()),
+        false => write_checked(path, LAYOUT_FILE, &text),
     }
 }
 

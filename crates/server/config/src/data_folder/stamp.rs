@@ -3,8 +3,6 @@
 //! Builds of level 1 compare all of it with their own layout. So to them a level reads as another
 //! layout, and they refuse the folder before they touch a file.
 
-use candor_mail::LEVEL;
-
 const BEFORE_LEVEL: &str = " (format level ";
 const AFTER_LEVEL: &str = ", which only a newer release may open)";
 /// Stands for the layout until a copy has a commit.
@@ -15,7 +13,7 @@ const LEVEL_1_ENDING: &str = ", and only a newer release may open it";
 #[derive(Default)]
 pub(super) struct Stamp {
     pub layout: Option<String>,
-    /// Zero if the folder has no stamp.
+    /// The cluster's. Zero until the node has heard of it.
     pub level: u64,
 }
 
@@ -32,9 +30,8 @@ impl Stamp {
         }
     }
 
-    /// At this build's level.
-    pub fn text(layout: Option<&str>) -> String {
+    pub fn text(layout: Option<&str>, level: u64) -> String {
         let layout = layout.unwrap_or(UNSETTLED);
-        format!("{layout}{BEFORE_LEVEL}{LEVEL}{AFTER_LEVEL}")
+        format!("{layout}{BEFORE_LEVEL}{level}{AFTER_LEVEL}")
     }
 }

@@ -3,6 +3,7 @@ use std::fs;
 use super::*;
 
 const ME: NodeId = NodeId(1);
+const BUILD: u64 = 3;
 
 fn layout() -> Layout {
     Layout {
@@ -16,7 +17,7 @@ fn layout() -> Layout {
 }
 
 fn claim(path: &Path) -> Result<DataFolder, FolderError> {
-    DataFolder::claim(path, ME, &layout()).map(|(folder, _)| folder)
+    DataFolder::claim(path, ME, &layout(), BUILD).map(|(folder, _)| folder)
 }
 
 #[test]
@@ -33,7 +34,7 @@ fn a_new_folder_or_a_fresh_mount_is_taken_and_keeps_its_id() {
 #[test]
 fn a_folder_in_use_is_refused_until_it_is_let_go() {
     let folder = tempfile::tempdir().unwrap();
-    let held = DataFolder::claim(folder.path(), ME, &layout()).unwrap();
+    let held = DataFolder::claim(folder.path(), ME, &layout(), BUILD).unwrap();
     assert!(matches!(claim(folder.path()), Err(FolderError::InUse(_))));
     drop(held);
     claim(folder.path()).unwrap();
@@ -43,13 +44,13 @@ fn a_folder_in_use_is_refused_until_it_is_let_go() {
 fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
     let folder = tempfile::tempdir().unwrap();
     let id = claim(folder.path()).unwrap().id;
-    let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout());
+    let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout(), BUILD);
     assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME));
     let other = Layout {
         cluster_id: [8; 16],
         ..layout()
     };
-    let refusal = DataFolder::claim(folder.path(), ME, &other);
+    let refusal = DataFolder::claim(folder.path(), ME, &other, BUILD);
     assert!(matches!(refusal, Err(FolderError::OtherCluster { .. })));
     assert_eq!(claim(folder.path()).unwrap().id, id);
 }
@@ -62,10 +63,10 @@ fn another_layout_is_refused_once_the_folder_has_held_mail() {
     count.databases += 1;
     log.log_bytes *= 2;
     nodes.nodes.push(NodeId(4));
-    DataFolder::claim(folder.path(), ME, &count).unwrap();
+    DataFolder::claim(folder.path(), ME, &count, BUILD).unwrap();
     claim(folder.path()).unwrap().remember(&layout()).unwrap();
     for other in [count, log, nodes, secret] {
-        let refusal = DataFolder::claim(folder.path(), ME, &other);
+        let refusal = DataFolder::claim(folder.path(), ME, &other, BUILD);
         assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
     }
     assert!(claim(folder.path()).unwrap().knows_layout);
@@ -76,17 +77,18 @@ fn an_older_builds_folder_is_closed_to_it_as_it_is_taken() {
     for ending in ["", ", and only a newer release may open it"] {
         let folder = tempfile::tempdir().unwrap();
         write_checked(folder.path(), LAYOUT_FILE, &(describe(&layout()) + ending)).unwrap();
+        assert!(DataFolder::needs_conversion(folder.path()));
         let taken = claim(folder.path()).unwrap();
-        assert!(taken.knows_layout && !taken.admits_older_builds);
+        assert!(taken.knows_layout && taken.level == 2);
         let stored = read_checked(&folder.path().join(LAYOUT_FILE)).unwrap();
-        assert_eq!(stored, Some(Stamp::text(Some(&describe(&layout())))));
+        assert_eq!(stored, Some(Stamp::text(Some(&describe(&layout())), 2)));
     }
 }
 
 #[test]
 fn a_newer_builds_folder_is_refused_and_left_alone() {
     let folder = tempfile::tempdir().unwrap();
-    let newer = Stamp::text(None).replace(&LEVEL.to_string(), "99");
+    let newer = Stamp::text(None, 99);
     write_checked(folder.path(), LAYOUT_FILE, &newer).unwrap();
     let refusal = claim(folder.path());
     assert!(matches!(
@@ -102,9 +104,9 @@ fn a_restored_cluster_refuses_another_layout_even_in_an_empty_folder() {
     restored.bind_id();
     let mut other = restored.clone();
     other.nodes.push(NodeId(4));
-    let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
+    let refusal = DataFolder::claim(folder.path(), NodeId(4), &other, BUILD);
     assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
-    DataFolder::claim(folder.path(), ME, &restored).unwrap();
+    DataFolder::claim(folder.path(), ME, &restored, BUILD).unwrap();
 }
 
 #[test]
@@ -166,4 +168,17 @@ fn the_owner_file_alone_keeps_level_1_out_and_the_folder_keeps_its_id() {
         (words[3], u64::from_str_radix(words[5], 16)),
         ("1", Ok(0xab))
     );
+}
+
+#[test]
+fn the_build_before_opens_a_folder_until_its_level_is_raised() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, first) = (folder.path(), claim(folder.path()).unwrap());
+    let by_older = || DataFolder::claim(path, ME, &layout(), BUILD - 1).map(|it| it.0.level);
+    DataFolder::raise_level(path, BUILD - 1).unwrap();
+    claim(path).unwrap();
+    assert_eq!(by_older().unwrap(), BUILD - 1);
+    DataFolder::raise_level(path, BUILD).unwrap();
+    first.remember(&layout()).unwrap();
+    assert!(matches!(by_older(), Err(FolderError::NewerLevel { .. })));
 }

@@ -1,0 +1,110 @@
+//! `candor upgrade`, and what `candor status` says of versions.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use candor_admin_api::status::NodeStatus;
+use candor_admin_api::upgrade::Upgrade;
+use candor_process::say;
+
+use super::client::Client;
+use super::words::{count, name_nodes, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Raise the cluster's format level, once every node runs the new release. There is no way back
+    Finish,
+}
+
+pub async fn run(client: &Client, command: Option<Command>) -> anyhow::Result<()> {
+    match command {
+        None => say(render(&client.read(&["upgrade"], &()).await?)),
+        Some(Command::Finish) => {
+            let level = finish(client).await?;
+            say(format_args!(
+                "the cluster and all its databases are at format level {level}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+pub async fn finish(client: &Client) -> anyhow::Result<u64> {
+    let upgrade: Upgrade = client.run_chore(&["upgrade", "finish"]).await?;
+    let left = upgrade.databases_behind.len() + upgrade.databases_unknown.len();
+    ensure!(
+        left == 0,
+        "the cluster is at format level {}, but {} did not follow. See `candor status`, and run this again",
+        upgrade.level,
+        count(left as u64, "database")
+    );
+    Ok(upgrade.level)
+}
+
+fn render(upgrade: &Upgrade) -> String {
+    let row = |node: &NodeStatus| {
+        [
+            node.id.to_string(),
+            node.rack.clone(),
+            node.version.clone().unwrap_or("DOWN".into()),
+            node.build_level.map_or("-".into(), |it| it.to_string()),
+        ]
+    };
+    let nodes = table(
+        ["NODE", "RACK", "VERSION", "READS LEVEL"],
+        upgrade.nodes.iter().map(row),
+    );
+    let (level, step) = (upgrade.level, next_step(upgrade));
+    format!("The cluster is at format level {level}.\n\n{nodes}\n\n{step}")
+}
+
+fn next_step(upgrade: &Upgrade) -> String {
+    let is_new = |node: &&NodeStatus| node.build_level > Some(upgrade.level);
+    let (new, old): (Vec<_>, Vec<_>) = upgrade.nodes.iter().partition(is_new);
+    let (behind, unknown) = (
+        upgrade.databases_behind.len(),
+        upgrade.databases_unknown.len(),
+    );
+    match (new.len(), old.iter().min_by_key(|node| node.up)) {
+        (0, _) if behind + unknown == 0 => "No upgrade is under way.".into(),
+        (0, _) => format!(
+            "Databases below that level: {behind}. Not answering: {unknown}. Each follows with its \
+             next change, or at `candor upgrade finish`."
+        ),
+        (_, None) => {
+            "Every node runs the new release. Any can go back until `candor upgrade finish`.".into()
+        }
+        (done, Some(NodeStatus { id, up, .. })) => {
+            let step = match up {
+                true => format!("once `candor node safe-to-stop {id}` agrees"),
+                false => "which is down".into(),
+            };
+            format!(
+                "Upgraded: {done} of {} nodes. Next is node {id}, {step}.",
+                upgrade.nodes.len()
+            )
+        }
+    }
+}
+
+/// One line of the status.
+pub fn versions(nodes: &[NodeStatus]) -> String {
+    let mut by_version = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        if let Some(version) = &node.version {
+            by_version.entry(version).or_default().push(node.id);
+        }
+    }
+    let versions = by_version
+        .iter()
+        .map(|(version, nodes)| match by_version.len() {
+            1 => version.to_string(),
+            _ => format!("{version} on {}", name_nodes(nodes)),
+        });
+    let is_ahead = |node: &NodeStatus| node.level.is_some() && node.build_level > node.level;
+    let hint = match nodes.iter().any(is_ahead) {
+        true => ". An upgrade is under way: see `candor upgrade`",
+        false => "",
+    };
+    format!("Version: {}{hint}\n", Vec::from_iter(versions).join("; "))
+}

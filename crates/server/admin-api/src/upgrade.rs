@@ -1,0 +1,107 @@
+//! Where an upgrade stands, and finishing it: `docs/operating/upgrading.md`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use candor_cluster::Orders;
+use candor_disk::DatabaseId;
+use candor_mail::{Answer, Change, Operation, Query};
+use candor_replica::NodeId;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::status::{DatabaseState, NodeStatus};
+use super::{Admin, ApiError, Shared};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The cluster's format level.
+    pub level: u64,
+    pub nodes: Vec<NodeStatus>,
+    /// Those that are below `level`, and follow with their next change.
+    pub databases_behind: Vec<DatabaseId>,
+    /// Those that did not answer.
+    pub databases_unknown: Vec<DatabaseId>,
+}
+
+pub(super) async fn show(State(admin): Shared) -> Json<Upgrade> {
+    Json(survey(&admin, admin.host().level()).await)
+}
+
+/// The swap in the coordinator decides. All that follows it happens by itself too, only later.
+pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiError> {
+    let status = admin.status().await;
+    let builds = status.nodes.iter().filter_map(|node| node.build_level);
+    let level = builds.max().unwrap_or_default();
+    let refuse_if = |what: &str, applies: &dyn Fn(&NodeStatus) -> bool| {
+        let nodes = Vec::from_iter(status.nodes.iter().filter(|it| applies(it)).map(|it| it.id));
+        nodes
+            .is_empty()
+            .then_some(())
+            .ok_or_else(|| refusal(&nodes, what))
+    };
+    let raise = |orders: &mut Orders| {
+        if orders.levels.cluster >= level {
+            return Ok(());
+        }
+        refuse_if("are down; start or remove them", &|node| !node.up)?;
+        refuse_if("run an older release", &|node| {
+            node.build_level < Some(level)
+        })?;
+        if let Some(waiting) = status
+            .databases
+            .iter()
+            .find(|it| it.state != DatabaseState::Online)
+        {
+            let problem = format!("database {} is not online", waiting.id);
+            return Err(ApiError::CannotFinishUpgrade(problem));
+        }
+        // A node may have been added since the status was taken.
+        let mut members = Vec::from_iter(status.nodes.iter().map(|node| node.id));
+        members.extend(orders.members.added.keys());
+        members.retain(|node| !orders.members.removed.contains(node));
+        (orders.levels.finish(level, &members))
+            .map_err(|nodes| refusal(&nodes, "have not told the coordinator of their release yet"))
+    };
+    admin.coordinator.change_orders(raise).await?;
+    ask_all(&admin, Operation::Change(Change::RaiseLevel { to: level })).await;
+    Ok(Json(survey(&admin, level).await))
+}
+
+fn refusal(nodes: &[NodeId], what: &str) -> ApiError {
+    let numbers = Vec::from_iter(nodes.iter().map(|node| node.0));
+    ApiError::CannotFinishUpgrade(format!("nodes {numbers:?} {what}"))
+}
+
+async fn survey(admin: &Admin, level: u64) -> Upgrade {
+    let (status, answers) = tokio::join!(
+        admin.status(),
+        ask_all(admin, Operation::Query(Query::Level))
+    );
+    let (mut databases_behind, mut databases_unknown) = (Vec::new(), Vec::new());
+    for (id, answer) in answers {
+        match answer {
+            Some(Answer::Level(its)) => databases_behind.extend((its < level).then_some(id)),
+            _ => databases_unknown.push(id),
+        }
+    }
+    Upgrade {
+        level,
+        nodes: status.nodes,
+        databases_behind,
+        databases_unknown,
+    }
+}
+
+async fn ask_all(admin: &Admin, operation: Operation) -> Vec<(DatabaseId, Option<Answer>)> {
+    let host = admin.host();
+    let ask = async |id| {
+        let answer = timeout(ANSWER_TIMEOUT, host.ask_database(id, operation.clone())).await;
+        (id, answer.ok().and_then(Result::ok))
+    };
+    join_all(host.layout().database_ids().map(ask)).await
+}
