@@ -46,7 +46,7 @@ impl World {
         let copy = &self[me];
         let active = copy
             .active()
-            .filter(|it| copy.proposal.is_none() && !it.is_in_doubt)?;
+            .filter(|it| copy.proposal.is_none() && !it.is_in_doubt && !it.has_stopped)?;
         let (record, ack) = (active.record, |node: Node| active.feeds[node.index()].ack);
         if record.is_published() == (change == Change::Publish) {
             return None;
@@ -99,6 +99,7 @@ impl World {
             active: me,
             ackers,
             doubted: false,
+            stopped_at: 0,
             ..record.successor().enrolling(me, copy.identity)
         };
         let joining = match change {

@@ -85,6 +85,8 @@ pub struct Active {
     pub has_lost_watch: bool,
     /// So that watch has never shown its placement.
     pub is_unwatched: bool,
+    /// It commits and answers nothing more.
+    pub has_stopped: bool,
 }
 
 /// A client's read that waits for its proof.

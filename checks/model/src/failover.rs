@@ -128,6 +128,7 @@ impl World {
             is_in_doubt: false,
             has_lost_watch: false,
             is_unwatched: false,
+            has_stopped: false,
         });
     }
 }

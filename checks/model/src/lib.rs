@@ -37,6 +37,7 @@ mod scenario;
 pub mod scenarios;
 mod search;
 mod steps;
+pub mod stopping;
 pub mod vouching;
 pub mod witnessed_reads;
 mod world;

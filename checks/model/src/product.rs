@@ -92,6 +92,13 @@ impl Scenario {
             noted_commit
         };
         let mut assignment = assignment(claim);
+        assignment.clean_stop = (claim.stopped_at > 0).then(|| {
+            Box::new(candor_replica::CleanStop {
+                epoch: assignment.published_epoch,
+                position: self.position(claim.stopped_at),
+                id: None,
+            })
+        });
         if self.is_from_archive && claim.published == 0 {
             // No record has named a folder yet.
             assignment.members.clear();

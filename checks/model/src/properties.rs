@@ -71,7 +71,11 @@ impl Promise {
             Self::ServiceResumes => Property::always(
                 "service resumes",
                 |Search { scenario, .. }, world: &World| {
-                    scenario.liars_overlap || world.resumes(scenario)
+                    scenario.liars_overlap
+                        || match scenario.budget.stops {
+                            0 => world.resumes(scenario),
+                            _ => world.after_exits(scenario).resumes(scenario),
+                        }
                 },
             ),
         }
@@ -95,6 +99,7 @@ pub enum Sight {
     KeptCopyServes,
     TwinReplacesAnAcker,
     NewFolderServes,
+    TwoStartAfterAStop,
 }
 
 impl Sight {
@@ -172,6 +177,9 @@ impl Sight {
             }),
             Self::NewFolderServes => sometimes("a new folder serves", |_, world| {
                 any(world, |copy| copy.is_serving() && copy.identity.folder > 0)
+            }),
+            Self::TwoStartAfterAStop => sometimes("two start after a stop", |search, world| {
+                world.rests_on_word(&search.scenario, world.record.candidate)
             }),
             Self::KeptCopyServes => {
                 sometimes("the leaving copy serves after a cancel", |_, world| {

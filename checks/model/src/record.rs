@@ -94,6 +94,8 @@ pub struct Record {
     pub members: [Member; NODES],
     pub stage: Stage,
     pub doubted: bool,
+    /// The position in the word of a clean stop, or zero.
+    pub stopped_at: u8,
 }
 
 impl Record {

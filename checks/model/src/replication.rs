@@ -141,7 +141,7 @@ impl World {
         self.note_joint_marks(scenario, me);
         let counted = self.counted(scenario, me);
         let copy = &mut self[me];
-        let Some(mut active) = copy.active().copied() else {
+        let Some(mut active) = copy.active().copied().filter(|it| !it.has_stopped) else {
             return;
         };
         let acks = || counted.iter().map(|node| active.feeds[node.index()].ack);

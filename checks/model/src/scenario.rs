@@ -29,6 +29,8 @@ pub struct Budget {
     pub remounts: u8,
     /// A restart that cannot read part of the log.
     pub misreads: u8,
+    /// An active stops, and leaves word of that.
+    pub stops: u8,
 }
 
 impl Budget {
@@ -45,6 +47,7 @@ impl Budget {
         new_folders: 0,
         remounts: 0,
         misreads: 0,
+        stops: 0,
     };
 }
 
@@ -154,6 +157,10 @@ pub enum Mutation {
     IgnoreReadErrors,
     /// A restored cluster takes three empty folders for a new database.
     BeginRestoredAnew,
+    /// An active goes on committing after it has left word of its stop.
+    CommitAfterStop,
+    /// That word is taken to cover any log of its epoch.
+    StopWithoutPosition,
 }
 
 impl Scenario {

@@ -39,6 +39,7 @@ pub enum Step {
     ClaimTogether(Node),
     Unmount(Node),
     Remount(Node),
+    Stop(Node),
 }
 
 impl World {
@@ -53,6 +54,7 @@ impl World {
             self.claims(me, nodes, steps);
             self.leading_steps(scenario, me, steps);
             self.identity_steps(me, steps);
+            steps.extend(self.may_stop(me).then_some(Step::Stop(me)));
             // A candidate reads the notes as it claims, so it is too late for one after that.
             let may_note = scenario.notes_commits && self.record.is_published();
             if may_note && self[me].committed > self.noted_commit {
@@ -229,6 +231,7 @@ impl World {
                 self.left.remounts -= 1;
                 self.change_folder(scenario, me);
             }
+            Step::Stop(me) => self.stop(scenario, me),
             Step::FillCoordinator => self.is_coordinator_full = true,
             Step::Restore(backup) => {
                 self.left.restores -= 1;

@@ -51,6 +51,7 @@ impl World {
             stage,
             doubted: false,
             commit_at_drop: 0,
+            stopped_at: 0,
         };
         let created = Record {
             version: 1,
@@ -123,6 +124,7 @@ impl World {
             is_in_doubt: false,
             has_lost_watch: false,
             is_unwatched: false,
+            has_stopped: false,
         });
         world[JOINING] = Replica::default();
         world

@@ -5,6 +5,7 @@ use std::sync::{Mutex, PoisonError};
 use candor_model::Mutation::*;
 use candor_model::Promise::*;
 use candor_model::scenarios::*;
+use candor_model::stopping::*;
 use candor_model::{Promise, Report, Scenario};
 
 #[global_allocator]
@@ -27,6 +28,18 @@ fn assert_holds(scenario: Scenario) {
 #[track_caller]
 fn assert_breaks(promise: Promise, scenario: Scenario) {
     assert!(search(&scenario, &[promise]).broken.is_some());
+}
+
+#[test]
+fn promises_hold_through_a_clean_stop() {
+    assert_holds(CLEAN_STOP_AND_LIAR);
+    assert_holds(CLEAN_STOP_AND_RESTORE);
+}
+
+#[test]
+fn word_of_a_clean_stop_must_name_the_last_commit() {
+    assert_breaks(OneHistory, CLEAN_STOP_AND_LIAR.mutated(CommitAfterStop));
+    assert_breaks(OneHistory, CLEAN_STOP_AND_LIAR.mutated(StopWithoutPosition));
 }
 
 #[test]

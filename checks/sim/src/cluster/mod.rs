@@ -54,6 +54,7 @@ mod sources;
 mod swarm;
 mod timelines;
 mod traps;
+mod upgrading;
 mod vouching;
 mod workload;
 mod world;

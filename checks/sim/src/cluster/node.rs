@@ -1,5 +1,7 @@
 //! A machine: its clock, its disk, and the ways in which its process starts and stops.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use candor_replica::{NodeId, PATROL, Replica};
@@ -21,6 +23,8 @@ pub(super) struct Node {
     pub logged_version: u64,
     /// Whether its copy lacked pages when it was last open.
     pub lacked_pages: bool,
+    /// The cluster's format level, as it knows it.
+    pub level: Arc<AtomicU64>,
 }
 
 impl Node {
@@ -31,6 +35,7 @@ impl Node {
             clock: Clock::new(random, swarm.clock_drift),
             logged_version: 0,
             lacked_pages: false,
+            level: Arc::new(swarm.level.into()),
         }
     }
 

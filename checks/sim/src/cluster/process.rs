@@ -258,6 +258,7 @@ impl Cluster {
                 replica.handle(now, Input::Voters(self.voters(node)));
                 let shares = self.shares.get(node.0 as usize).cloned();
                 let database = (Database::new(replica).with_stride(self.swarm.stride))
+                    .with_cluster_level(self.nodes[node].level.clone())
                     .with_shares(shares.unwrap_or_default());
                 self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);

@@ -44,6 +44,8 @@ pub(super) struct Swarm {
     /// The database may be forced to activate. So the clients log in, and can be logged out.
     pub has_operator: bool,
     pub moves_copies: bool,
+    /// The format level at which it starts.
+    pub level: u64,
 }
 
 /// The chances that each message runs.
@@ -95,6 +97,7 @@ impl Swarm {
             single_faults: 0,
             has_operator: false,
             moves_copies: false,
+            level: candor_mail::LEVEL,
         }
     }
 
@@ -158,6 +161,7 @@ impl Swarm {
             single_faults: 2,
             has_operator: false,
             moves_copies: false,
+            level: candor_mail::LEVEL,
         };
         // The identity is as random as a further draw would be.
         if swarm.config.identity.0[7].is_multiple_of(4) {

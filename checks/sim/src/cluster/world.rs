@@ -137,7 +137,7 @@ impl Cluster {
         Self::settled(seed, |it| Swarm::calm(it).with_moves().with_operator())
     }
 
-    fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+    pub(super) fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
         let mut cluster = Self::new(seed, swarm);
         cluster.await_health();
         cluster.run_for(Duration::from_secs(2));

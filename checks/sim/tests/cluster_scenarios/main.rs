@@ -36,6 +36,7 @@ mod stray_roots;
 mod timelines;
 mod two_liars;
 mod unraised_forcings;
+mod upgrades;
 mod verdicts;
 mod vouching;
 mod witnesses;

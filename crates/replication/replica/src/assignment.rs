@@ -4,7 +4,7 @@ use std::fmt;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{DataFolderId, InstanceId, Member, Move, NotedCommit};
+use crate::{CleanStop, DataFolderId, InstanceId, Member, Move, NotedCommit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -75,6 +75,8 @@ pub struct Assignment {
     /// Rises whenever `copies` or `closing` changes.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub placement_number: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clean_stop: Option<Box<CleanStop>>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -109,6 +111,7 @@ impl Assignment {
             move_begun_in: 0,
             closing: None,
             placement_number: 0,
+            clean_stop: None,
         }
     }
 

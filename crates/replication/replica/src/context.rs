@@ -96,6 +96,7 @@ pub(crate) struct Context {
     /// the root: after a power cut the disk would be blamed for log that it never had.
     pub told_commit: NotedCommit,
     pub unwilling_until: Duration,
+    pub stopping: Option<crate::Stopping>,
     /// An operator's order to activate whatever is missing.
     pub force: Option<PendingForce>,
     /// It has dropped the tail of a diverged log from memory, so its standing no longer shows that.
@@ -153,6 +154,7 @@ impl Context {
             trusted: Sabotage::TrustRestartedDisk.is_on(),
             told_commit: NotedCommit::default(),
             unwilling_until: Duration::ZERO,
+            stopping: None,
             force: None,
             hides_divergence: false,
             io_started: BTreeMap::new(),
@@ -343,7 +345,9 @@ impl Context {
             disk_wait: self.disk_wait(),
             disk_lies: self.disk_lies,
             has_unread: store.unread().is_some(),
-            willing: self.now >= self.unwilling_until && !store.is_seeding(),
+            willing: self.now >= self.unwilling_until
+                && self.stopping.is_none()
+                && !store.is_seeding(),
             is_filling: self.is_filling(),
             has_pending_pages: !store.pending().is_empty(),
             runs,

@@ -53,6 +53,7 @@ pub enum Input {
     },
     /// The node is about to stop, so an active hands over. The preferred copy stays the same.
     StepDown,
+    Stop(crate::Stopping),
     /// Records the preferred copy, which takes over in its own time. Only the active acts on it.
     Prefer(NodeId),
     /// [`crate::Health`] names other suspects.

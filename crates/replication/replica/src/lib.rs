@@ -41,6 +41,7 @@ pub mod decisions {
 pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
+pub use failover::{CleanStop, Stopping};
 pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use health::{
     Evidence, Health, HealthActions, HealthMessage, PacketCounts, Suspicion, Symptom,

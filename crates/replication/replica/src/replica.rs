@@ -137,6 +137,7 @@ impl Replica {
             }
             Input::Dismiss => cx.store.stop_as_moved(),
             Input::PlacementSaved(placement) => cx.note_saved_placement(&placement),
+            Input::Stop(stage) => cx.stopping = cx.stopping.max(Some(stage)),
             Input::StepDown => self.role.step_down(cx),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use candor_mail::Database;
-use candor_replica::{Input, RoleName};
+use candor_replica::{Input, RoleName, Stopping};
 
 use crate::Host;
 use crate::copy::Work;
@@ -11,9 +11,22 @@ use crate::copy::Work;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Host {
+    /// The copies that are still active stop for good. Ends once they have left word of that, so that
+    /// two copies can start without the third. The caller bounds the wait.
+    pub async fn leave_word_of_stop(&self) {
+        self.tell_copies(|| Input::Stop(Stopping::Now));
+        let owes_word = |it: &Database| it.replica().owes_word_of_stop();
+        while self.0.coordinator.is_reachable()
+            && (self.0.copies.values()).any(|copy| copy.inspect(owes_word) == Ok(true))
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Ends once each database that can do without this node has another active. Their preferred
     /// copies stay the same. The caller bounds the wait.
     pub async fn step_down(&self) {
+        self.tell_copies(|| Input::Stop(Stopping::Soon));
         let has_successor = |database: &Database| {
             let status = database.replica().status();
             // A successor needs the third copy to acknowledge for it.

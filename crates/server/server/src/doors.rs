@@ -95,7 +95,7 @@ impl Doors {
         service: HostService,
         coordinator: Coordinator,
         injector: Option<Injector>,
-        shutdown: &lmtp::Shutdown,
+        shutdown: &super::Shutdown,
     ) -> anyhow::Result<Overseer> {
         let overseer = Overseer::start(
             service.host.clone(),
@@ -122,7 +122,7 @@ impl Doors {
             readings: Default::default(),
             service: service.clone(),
             overseer: overseer.clone(),
-            shutdown: shutdown.clone(),
+            shutdown: shutdown.lmtp.clone(),
             coordinator,
             injector: injector.map(Arc::new),
             passwords: passwords.clone(),
@@ -160,7 +160,7 @@ impl Doors {
             max_message_bytes,
             requires_tls: security.lmtp_requires_tls,
             delimiters: config.delivery.delimiters.clone().into(),
-            shutdown: shutdown.clone(),
+            shutdown: shutdown.lmtp.clone(),
             detail_folders: config.delivery.detail_folders,
             filter: self.filter,
             ..Default::default()
@@ -198,6 +198,7 @@ impl Doors {
         let settings = Arc::new(imap::Settings {
             max_message_bytes,
             requires_tls: !security.allow_cleartext_passwords,
+            shedding: shutdown.imap.clone(),
             ..Default::default()
         });
         let entrance = Arc::new(ImapEntrance {

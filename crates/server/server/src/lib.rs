@@ -175,7 +175,7 @@ async fn serve(
         },
         coordinator.clone(),
         injector,
-        &shutdown.lmtp,
+        shutdown,
     )?;
     shutdown.host.get_or_init(|| host.clone());
     tracing::info!(

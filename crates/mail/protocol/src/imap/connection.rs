@@ -156,8 +156,13 @@ impl<T: Transport> Connection<T> {
 
     async fn read_line(&mut self, limits: Limits) -> Result<Line, Failure> {
         let line = (self.input).line(&mut self.stream, limits.command_bytes, limits.deadline);
+        let line = tokio::select! {
+            biased;
+            line = line => line,
+            farewell = self.settings.shedding.farewell() => Err(farewell),
+        };
         // There is no telling whether the unread end of the line announces a literal.
-        line.await?.ok_or(Failure::Bye("The command is too long"))
+        line?.ok_or(Failure::Bye("The command is too long"))
     }
 
     /// Sends a SASL challenge, and reads the client's answer.

@@ -25,6 +25,7 @@ mod rows;
 mod search_budget;
 mod selection;
 mod session;
+mod shedding;
 mod syntax;
 mod untold;
 mod user;
@@ -41,6 +42,7 @@ pub use grants::Grants;
 pub use outflow::Outflow;
 pub use search_budget::SearchBudget;
 use session::Session;
+pub use shedding::Shedding;
 
 /// How IMAP spells things, for those who speak it as a client.
 pub mod spelling {
@@ -63,6 +65,7 @@ pub struct Settings {
     pub searches: SearchBudget,
     pub outflow: Outflow,
     pub grants: Grants,
+    pub shedding: Shedding,
 }
 
 impl Default for Settings {
@@ -77,6 +80,7 @@ impl Default for Settings {
             searches: SearchBudget::default(),
             outflow: Outflow::default(),
             grants: Grants::default(),
+            shedding: Shedding::default(),
         }
     }
 }
@@ -90,6 +94,7 @@ pub async fn serve(
     login: impl Login,
     budget: Budget,
 ) {
+    let _counted = settings.shedding.count_session();
     let connection = Connection::new(stream, settings);
     let mut session = Session::new(connection, peer, service, login, budget);
     session.run().await;

@@ -180,6 +180,9 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
+        if cx.has_stopped() && self.is_published() {
+            return self.leave_word_of_stop(cx);
+        }
         if let Some(claim) = self.timeline_for_newcomer(cx) {
             return cx.coordinator.propose(claim);
         }
@@ -206,6 +209,7 @@ impl Active {
             timeline: Some(cx.store.timeline()).filter(|&it| it > Epoch(0)),
             ackers,
             doubted: false,
+            clean_stop: None,
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);

@@ -8,6 +8,7 @@ mod lag;
 mod moving;
 mod room;
 mod soundness;
+mod stopping;
 mod successor;
 mod waiting;
 mod watch;
@@ -119,7 +120,7 @@ impl Active {
 
     /// Once the opening record is applied, so is everything that any earlier active committed.
     pub fn is_serving(&self, cx: &Context) -> bool {
-        self.is_published() && cx.store.applied().position >= self.opened
+        self.is_published() && cx.store.applied().position >= self.opened && !cx.has_stopped()
     }
 
     /// A later active must first have fenced this copy or every acker. So an acker that echoes a
@@ -283,6 +284,9 @@ impl Active {
 
     /// I6: synced here, and on a passive that counts.
     fn commit(&mut self, cx: &mut Context) {
+        if cx.has_stopped() {
+            return;
+        }
         let progress = self.progress(cx);
         self.proven = progress.proven;
         let mut on_acker = progress.on_acker;

@@ -12,6 +12,7 @@
 mod candidate;
 mod canvass;
 mod chain;
+mod clean_stop;
 mod confirmations;
 mod folders;
 mod force;
@@ -23,6 +24,7 @@ pub(crate) use canvass::Canvass;
 pub use canvass::claim;
 pub(crate) use chain::is_only_opened;
 pub use chain::outranks;
+pub use clean_stop::{CleanStop, Stopping};
 pub use force::{Force, Loss};
 pub(crate) use force::{PendingForce, VERSIONS_PER_EPOCH, claim_timeline};
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};

@@ -7,7 +7,7 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use super::{Heard, chain, folders};
+use super::{Heard, chain, clean_stop, folders};
 use crate::standing::{Standing, end_of};
 use crate::{Assignment, NodeId, NotedCommit};
 
@@ -160,7 +160,10 @@ pub fn judge(
     let mut needed = unheard(untrusted.as_flattened());
     needed.sort();
     needed.dedup();
-    if !can_resume(assignment, heard) && !needed.is_empty() {
+    if !can_resume(assignment, heard)
+        && !needed.is_empty()
+        && !clean_stop::is_reached(assignment, heard)
+    {
         return wait(WaitReason::MayHoldNewestMail, needed);
     }
     if heard.len() < 2 {

@@ -8,6 +8,11 @@ use crate::NotedCommit;
 use crate::roles::Role;
 
 impl Replica {
+    /// After [`crate::Stopping::Now`]: whether its node should wait a little longer.
+    pub fn owes_word_of_stop(&self) -> bool {
+        matches!(&self.role, Role::Active(active) if active.owes_word_of_stop(&self.cx))
+    }
+
     /// For the node's memory, which must have it before it first votes.
     pub fn unremembered_forcing(&self) -> Option<crate::Seen> {
         self.cx.unremembered_forcing()
