@@ -6,7 +6,7 @@ use super::moves::{NEW, OTHER_NEW, move_copy};
 use super::timelines::{force_after_a_restore, force_the_copies_that_were_rebuilt};
 use super::*;
 
-/// The second forcing knows nothing of the first, so their timelines are only seconds apart.
+/// The second forcing knows nothing of the first, so their timelines are only a day apart.
 fn force_twice(cluster: &mut Cluster) -> [NodeId; 3] {
     let [named, one, other] = NODES;
     cluster.judge_by_clients_alone();
@@ -19,6 +19,9 @@ fn force_twice(cluster: &mut Cluster) -> [NodeId; 3] {
     cluster.run_for(SECOND);
     MACHINES.into_iter().for_each(|node| cluster.kill(node));
     cluster.wipe_disk(one);
+    MACHINES
+        .into_iter()
+        .for_each(|node| cluster.shift_calendar(node, 24 * 3600));
     cluster.lose_node_memories();
     force_after_a_restore(cluster, [one, other]);
     NODES

@@ -127,11 +127,12 @@ impl Role {
     }
 
     pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
-        if let Answer::Swapped(record) | Answer::Current(record) = &answer
-            && (record.placement_number >= cx.placement.number
-                || cx.is_placement_void_under(record))
-        {
-            cx.placement = record.placement();
+        if let Answer::Swapped(record) | Answer::Current(record) = &answer {
+            cx.raise_placement_if_forgotten_by(record);
+            if record.placement_number >= cx.placement.number || cx.is_placement_void_under(record)
+            {
+                cx.placement = record.placement();
+            }
         }
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.

@@ -4,9 +4,8 @@
 
 use candor_store::Epoch;
 
-use super::force::LEAST_RAISED;
+use super::force::{LEAST_RAISED, VERSIONS_PER_EPOCH};
 use crate::context::Context;
-use crate::standing::Standing;
 use crate::{Assignment, Seen};
 
 impl Context {
@@ -44,13 +43,22 @@ impl Context {
         )
     }
 
-    /// Keeps a copy that this one's forcing left out from spreading its placement.
-    pub fn drop_void_placement(&self, standing: &mut Standing) {
-        if Some(standing.timeline) < self.unraised_timeline()
-            && standing.log_end().0 > Epoch(0)
-            && (self.placement.number + 1..LEAST_RAISED).contains(&standing.placement.number)
+    /// Mostly the next active raises the number. But copies that the forcing left out can put their
+    /// placement into a record from before it, and then no forced copy could become that active.
+    /// The nodes that are up must first have said that they know of no later forcing.
+    pub fn raise_placement_if_forgotten_by(&mut self, record: &Assignment) {
+        let Some(timeline) = self
+            .unraised_timeline()
+            .filter(|&it| it > record.published_epoch)
+        else {
+            return;
+        };
+        let tally = self.tally(0);
+        if tally.has_majority()
+            && !tally.silent.iter().any(|node| self.up.contains(node))
+            && tally.latest.published <= self.store.end().last.epoch
         {
-            standing.placement.clone_from(&self.placement);
+            self.placement.number += u64::from(timeline.0) * VERSIONS_PER_EPOCH;
         }
     }
 }

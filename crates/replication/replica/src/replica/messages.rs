@@ -8,13 +8,7 @@ use crate::roles::Role;
 use crate::{EpochHistory, Message, NodeId};
 
 impl Replica {
-    pub(super) fn receive(&mut self, from: NodeId, mut message: Message) {
-        if let Message::Leaderless(standing)
-        | Message::Fenced { standing, .. }
-        | Message::Follow { standing, .. } = &mut message
-        {
-            self.cx.drop_void_placement(standing);
-        }
+    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         let is_misleading = self.is_misleading()
             || matches!(&message,
                 Message::FetchPages { epochs, .. }
