@@ -30,3 +30,14 @@ By reading, neither is safe. With the first, a copy that was moved away on the f
 The second cannot tell another timeline from a later epoch of the copy's own, so it drops a placement that a restore has undone.
 
 Expected to fail: `an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restored_coordinator` and `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement`.
+
+**Fixed later.** The first of those two passed once the nodes vouched for etcd, but only because the simulator kept their memories through the upgrade. 509fc70 had none.
+
+1. A copy whose log shows such a forcing puts it into its node's memory, before that first votes. The left-out copies then cannot activate. Alone, this left the database waiting: they had put their placement into the record.
+2. So a forced copy raises its own placement, if the record is from before its forcing and the nodes that are up know of no later one. Without that last condition, copies on a forgotten timeline raised theirs too, and won.
+   The three scenarios that broke last time broke again. They have three nodes, where no copy moves and nobody votes, so the condition mends them too.
+3. A copy compares timelines by the nodes' notes, and no longer only by the gap between epochs.
+
+**Tests.** The simulator's `unraised_forcings`.
+
+**Left.** Two such forcings that knew nothing of each other are ordered by their nodes' clocks. If the later one's clock was behind the earlier one's time, the earlier wins. The simulator showed that with clocks 1,000 s apart.
