@@ -34,8 +34,9 @@ Expected to fail: `an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restor
 **Fixed later.** The first of those two passed once the nodes vouched for etcd, but only because the simulator kept their memories through the upgrade. 509fc70 had none.
 
 1. A copy whose log shows such a forcing puts it into its node's memory, before that first votes. The left-out copies then cannot activate. Alone, this left the database waiting: they had put their placement into the record.
-2. So a forced copy raises its own placement, if the record is from before its forcing and the nodes that are up know of no later one. Without that last condition, copies on a forgotten timeline raised theirs too, and won.
-   The three scenarios that broke last time broke again. They have three nodes, where no copy moves and nobody votes, so the condition mends them too.
+2. So a forced copy raises its own placement, if the record is from before its forcing. The memory has the raised number too, or copies on a forgotten timeline would raise theirs and win.
+   Waiting for the nodes' votes before raising failed: by then the copy had taken the others' placement from the record.
+   The three scenarios that broke last time broke again. They have three nodes, where no copy moves, so nothing is raised there.
 3. A copy compares timelines by the nodes' notes, and no longer only by the gap between epochs.
 
 **Tests.** The simulator's `unraised_forcings`.

@@ -31,12 +31,15 @@ fn upgrade(force: fn(&mut Cluster) -> [NodeId; 3], harm_coordinator: fn(&mut Clu
     let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
     Sabotage::set(Some(Sabotage::KeepPlacementNumber));
     let [_, one, other] = force(&mut cluster);
+    // The nodes note their commits.
+    cluster.run_for(4 * SECOND);
     let timeline = cluster.replica(one).store().timeline();
     [one, other].into_iter().for_each(|node| cluster.kill(node));
     Sabotage::set(None);
     cluster.lose_node_memories();
     harm_coordinator(&mut cluster);
     MACHINES.into_iter().for_each(|node| cluster.start(node));
+    cluster.set_load(false);
     cluster.run_for(30 * SECOND);
     let active = cluster.active().expect("it waits");
     assert_eq!(

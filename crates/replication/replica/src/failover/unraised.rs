@@ -12,7 +12,7 @@ impl Context {
     /// The timeline of this copy's log, if an unraised forcing began it and took mail. Only a forcing
     /// raises the record's version, and only a published active logs that.
     fn unraised_timeline(&self) -> Option<Epoch> {
-        (self.store.applied().mark >= LEAST_RAISED && self.placement.number < LEAST_RAISED)
+        (self.store.end().mark >= LEAST_RAISED && self.placement.number < LEAST_RAISED)
             .then(|| self.store.committed_timeline())
     }
 
@@ -21,7 +21,7 @@ impl Context {
         self.unraised_timeline().map(|timeline| Seen {
             claimed: timeline,
             published: timeline,
-            placement_number: 0,
+            placement_number: first_number(timeline),
             copies: self.placement.copies.clone(),
         })
     }
@@ -45,20 +45,25 @@ impl Context {
 
     /// Mostly the next active raises the number. But copies that the forcing left out can put their
     /// placement into a record from before it, and then no forced copy could become that active.
-    /// The nodes that are up must first have said that they know of no later forcing.
     pub fn raise_placement_if_forgotten_by(&mut self, record: &Assignment) {
-        let Some(timeline) = self
-            .unraised_timeline()
-            .filter(|&it| it > record.published_epoch)
-        else {
-            return;
-        };
-        let tally = self.tally(0);
-        if tally.has_majority()
-            && !tally.silent.iter().any(|node| self.up.contains(node))
-            && tally.latest.published <= self.store.end().last.epoch
+        if let Some(timeline) = self.unraised_timeline()
+            && timeline > record.published_epoch
+            && self.quorum.is_needed()
         {
-            self.placement.number += u64::from(timeline.0) * VERSIONS_PER_EPOCH;
+            self.placement.number += first_number(timeline);
         }
     }
+}
+
+impl Seen {
+    /// Whether this only tells of a forcing that `record` knows, though its number is not raised yet.
+    pub(crate) fn is_forcing_known_to(&self, record: &Assignment) -> bool {
+        record.placement_number < LEAST_RAISED
+            && self.placement_number == first_number(self.published)
+            && self.published <= record.published_epoch
+    }
+}
+
+fn first_number(timeline: Epoch) -> u64 {
+    u64::from(timeline.0) * VERSIONS_PER_EPOCH
 }

@@ -86,6 +86,9 @@ pub fn judge_with_votes(
         Err(Waiting { reason, nodes })
     };
     let (latest, mut own) = (&tally.latest, Seen::of(claim));
+    if latest.is_forcing_known_to(claim) {
+        own.placement_number += latest.placement_number;
+    }
     let claim = Assignment {
         doubted: claim.doubted || latest.is_later_than(&own),
         ..claim.clone()
