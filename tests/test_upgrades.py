@@ -107,6 +107,9 @@ class Rolling(Steps, FaultCase):
         self.finish()
         self.run_load(1)
         self.assertGreater(self.lies, 0)
+        nodes[0].fault("clear")
+        for database in self.load.users:
+            self.assertEqual(self.cluster.verify(database)["unrepairable"], 0)
 
         def met_a_restart(entry):
             return any(it.node == entry.node and it.start < entry.end and entry.start < it.end for it in self.load.outages)
