@@ -41,6 +41,9 @@ impl Context {
     }
 
     pub fn note_saved_placement(&mut self, placement: &Placement) {
+        if self.placement.copies.is_empty() {
+            self.placement.clone_from(placement);
+        }
         self.recall_placement(placement);
         self.saved_placement = placement.number;
         if placement.has_voter(self.me) {

@@ -8,12 +8,15 @@ use super::force::{LEAST_RAISED, VERSIONS_PER_EPOCH};
 use crate::context::Context;
 use crate::{Assignment, Seen};
 
+const MAX_REPEATED_CLAIMS: u32 = 1000;
+
 impl Context {
     /// The timeline of this copy's log, if an unraised forcing began it and took mail. Only a forcing
     /// raises the record's version, and only a published active logs that.
     fn unraised_timeline(&self) -> Option<Epoch> {
         (self.store.end().mark >= LEAST_RAISED && self.placement.number < LEAST_RAISED)
             .then(|| self.store.committed_timeline())
+            .filter(|&timeline| timeline > Epoch(0))
     }
 
     /// What the node would remember of that forcing, had it kept a memory then.
@@ -49,6 +52,7 @@ impl Context {
         if let Some(timeline) = self.unraised_timeline()
             && timeline > record.published_epoch
             && self.quorum.is_needed()
+            && self.placement.copies.contains(&self.me)
         {
             self.placement.number += first_number(timeline);
         }
@@ -64,6 +68,8 @@ impl Seen {
     }
 }
 
+/// A later release's forcing looks unraised too, once a disk has lost its placement. So this stays below
+/// the number that it got from its first claim.
 fn first_number(timeline: Epoch) -> u64 {
-    u64::from(timeline.0) * VERSIONS_PER_EPOCH
+    u64::from(timeline.0.saturating_sub(MAX_REPEATED_CLAIMS)) * VERSIONS_PER_EPOCH
 }
