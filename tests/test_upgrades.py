@@ -112,7 +112,8 @@ class Rolling(Steps, FaultCase):
             self.assertEqual(self.cluster.verify(database)["unrepairable"], 0)
 
         def met_a_restart(entry):
-            return any(it.node == entry.node and it.start < entry.end and entry.start < it.end for it in self.load.outages)
+            outages = (it for it in self.load.outages if it.node == entry.node)
+            return any(it.start < entry.end and entry.start < it.end for it in outages)
 
         entries = [it for it in list(self.load.history) if it.start > began and it.outcome == OK]
         longest = max(it.end - it.start for it in entries if not met_a_restart(it))
