@@ -19,7 +19,13 @@ grows by 4 bytes a page, which is 0.024% of the page. A start reads 49 MB more f
 **Old maps.** The fingerprints follow the last field of a frame. Earlier releases pass over them, and a frame without them reads as "unknown". The digest does
 not cover them, since it is in every stored record. An unknown one is learnt when the page is next changed, or read right from the copy's own disk, which
 the scrubber does. It is saved with the next snapshot. Until then a set-aside copy supplies that version only if both logs have an epoch id from after it. The upgrade's
-restart opens such an epoch, so only a fork from before the upgrade goes without. Running copies supply such pages as before, unless their epoch ids differ.
+restart opens such an epoch, so only a fork from before the upgrade goes without. A running copy needs the same proof (`store::ancestry`).
+
+At first a running copy was refused only if its ids *differed*. A fork from before the upgrade has no id to differ, so its page was taken
+(`a_running_fork_supplies_no_page_that_has_no_fingerprint`). The price of the proof: such a fork cannot supply the old pages that it shares either. They are never given up while it runs.
+
+One case has no fix. A fork from before the upgrade that wrote the same pages at the same positions, and is seeded after the log has gone, has the same map as an honest copy that was away.
+Nothing that was stored tells them apart, and to refuse the old pages of both would give up last sources. Its seed is refused once any such page has a fingerprint on both sides.
 
 **What went.** `Epochs::proven_end` guessed from the epochs' ends why two logs differ. Now it only finds the last shared id.
 

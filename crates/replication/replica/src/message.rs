@@ -120,15 +120,7 @@ pub enum Message {
         through: Position,
         epochs: Vec<EpochId>,
     },
-    /// In the order asked for. The source has checked them, and the receiver checks again.
-    Pages {
-        id: u64,
-        images: Vec<Option<Bytes>>,
-        /// Those that the source lacks, but may yet get: from its disk, a log or the archive.
-        undecided: Vec<PageId>,
-        /// The source node's replication lag, by which the receiver paces itself.
-        lag: Duration,
-    },
+    Pages(Pages),
     /// Like `FetchLog` and `Log`, but to fill a hole in log that is applied already.
     FetchOldLog {
         from: Position,
@@ -166,6 +158,20 @@ pub enum Message {
     Undone(Placement),
     /// Answers a leaderless copy that does not know that it has been replaced.
     Replaced(Placement),
+}
+
+/// The answer to a request for pages. The source has checked them, and the receiver checks again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pages {
+    pub(crate) id: u64,
+    /// In the order asked for. None at all means that the source could not look.
+    pub(crate) images: Vec<Option<Bytes>>,
+    /// Those that the source lacks, but may yet get: from its disk, a log or the archive.
+    pub(crate) undecided: Vec<PageId>,
+    /// The source node's replication lag, by which the receiver paces itself.
+    pub(crate) lag: Duration,
+    /// How far the request's epoch ids prove that the two logs are the same.
+    pub(crate) proven_end: Position,
 }
 
 /// What a leader asks of a copy that has diverged.

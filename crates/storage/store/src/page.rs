@@ -116,6 +116,11 @@ pub fn claimed_version(image: &[u8]) -> Option<Lsn> {
     (image.len() == PAGE_BYTES).then(|| header(image).version())
 }
 
+/// The page that an image says it is. That proves nothing either.
+pub(crate) fn claimed_page(image: &[u8]) -> Option<PageId> {
+    (image.len() == PAGE_BYTES).then(|| PageId(header(image).page.get()))
+}
+
 /// The version of an image that is whole and in its own place.
 pub(crate) fn identify(image: &[u8], identity: Identity, page: PageId) -> Result<Lsn, Damage> {
     if image.len() != PAGE_BYTES {

@@ -24,10 +24,9 @@ mod patrol;
 mod retention;
 mod scrub_queue;
 mod source;
+#[cfg(test)]
+mod tests;
 
-use std::time::Duration;
-
-use bytes::Bytes;
 use candor_disk::Buffer;
 use candor_store::{CheckReport, EpochId, Finding, PageFault, PageId, Position, ReadId};
 
@@ -44,6 +43,7 @@ use retention::Retention;
 use source::Source;
 
 use crate::context::Context;
+use crate::message::Pages;
 use crate::{Message, NodeId};
 
 /// The most pages in one request.
@@ -55,7 +55,7 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
     Message::FetchPages {
         id,
         pages: pages.to_vec(),
-        epochs: epochs_at(cx, positions.clone()),
+        epochs: cx.store.epoch_ids_for(pages),
         through: positions.max().unwrap_or_default() + 1,
     }
 }
@@ -103,14 +103,20 @@ impl Repair {
         self.hedges.advance(cx, is_active) | self.advance_repairs(cx)
     }
 
-    pub fn peer_answered(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        id: u64,
-        images: Vec<Option<Bytes>>,
-        lag: Duration,
-    ) {
+    pub fn peer_answered(&mut self, cx: &mut Context, from: NodeId, mut answer: Pages) {
+        for slot in &mut answer.images {
+            if let Some(image) = slot
+                && let Some(page) = cx.store.unproven_page(image, answer.proven_end)
+            {
+                // The source may yet catch up, and so prove it.
+                answer.undecided.push(page);
+                *slot = None;
+            }
+        }
+        let Pages {
+            id, images, lag, ..
+        } = answer;
+        (self.fetcher).note_denials(from, id, images.len(), &answer.undecided);
         if let Some(images) = self.hedges.answered(cx, id, images) {
             self.fetcher.peer_answered(cx, from, id, images, lag);
         }

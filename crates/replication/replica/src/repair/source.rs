@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_disk::Buffer;
-use candor_store::{Interrupt, JobId, PageId, Position, ReadId, VerifiedPage};
+use candor_store::{EpochId, Interrupt, JobId, PageId, Position, ReadId, VerifiedPage};
 
 use super::{BATCH_PAGES, Fetcher};
 use crate::context::Context;
+use crate::message::Pages;
 use crate::{Message, NodeId};
 
 const MAX_REQUESTS: usize = 128;
@@ -23,6 +24,7 @@ struct Request {
     id: u64,
     pages: Vec<PageId>,
     through: Position,
+    epochs: Vec<EpochId>,
     arrived: Duration,
     is_reading: bool,
 }
@@ -46,16 +48,22 @@ impl Source {
         id: u64,
         pages: Vec<PageId>,
         through: Position,
+        epochs: Vec<EpochId>,
     ) {
         if pages.len() > BATCH_PAGES || self.requests.len() + self.rebuilding.len() >= MAX_REQUESTS
         {
-            return send_pages(cx, from, id, Vec::new(), Vec::new());
+            let busy = Pages {
+                id,
+                ..Pages::default()
+            };
+            return cx.send(from, Message::Pages(busy));
         }
         let request = Request {
             from,
             id,
             pages,
             through,
+            epochs,
             arrived: cx.now,
             is_reading: false,
         };
@@ -137,27 +145,15 @@ impl Request {
     fn answer(self, cx: &mut Context, fetcher: &Fetcher, images: Vec<Option<Bytes>>) {
         let (mut undecided, is_behind) = (self.pages, cx.store.applied().position < self.through);
         undecided.retain(|&page| fetcher.may_yet_get(cx, page, is_behind));
-        send_pages(cx, self.from, self.id, images, undecided);
-    }
-}
-
-fn send_pages(
-    cx: &mut Context,
-    to: NodeId,
-    id: u64,
-    images: Vec<Option<Bytes>>,
-    undecided: Vec<PageId>,
-) {
-    let lag = cx.pacer.lag(cx.now);
-    cx.send(
-        to,
-        Message::Pages {
-            id,
+        let answer = Pages {
+            id: self.id,
             images,
             undecided,
-            lag,
-        },
-    );
+            lag: cx.pacer.lag(cx.now),
+            proven_end: cx.store.proven_end(&self.epochs),
+        };
+        cx.send(self.from, Message::Pages(answer));
+    }
 }
 
 fn share(page: VerifiedPage) -> Bytes {

@@ -1,8 +1,7 @@
 //! Hands each message to the part that it is for, and speaks to the copies that come and go.
 
-use std::time::Duration;
-
 use super::Replica;
+use crate::message::Pages;
 use crate::repair::Lending;
 use crate::roles::Role;
 use crate::{EpochHistory, Message, NodeId};
@@ -27,15 +26,7 @@ impl Replica {
                     active.note_undone(&placement);
                 }
             }
-            Message::Pages {
-                id,
-                images,
-                undecided,
-                lag,
-            } => {
-                (repair.fetcher).note_denials(from, id, images.len(), &undecided);
-                repair.peer_answered(cx, from, id, images, lag)
-            }
+            Message::Pages(pages) => repair.peer_answered(cx, from, pages),
             // It may be about to fail over on a record that has gone back unseen.
             Message::Leaderless(standing)
                 if standing.placement.number < cx.placement.number
@@ -58,21 +49,23 @@ impl Replica {
                 cx.compare_lost_pages(repair.fetcher.unrepairable().0, digest)
             }
             Message::FetchPages { id, pages, .. } if is_misleading => {
-                let (images, lag) = (vec![None; pages.len()], Duration::ZERO);
-                let answer = Message::Pages {
+                let answer = Pages {
                     id,
-                    images,
+                    images: vec![None; pages.len()],
                     undecided: pages,
-                    lag,
+                    ..Pages::default()
                 };
-                cx.send(from, answer);
+                cx.send(from, Message::Pages(answer));
             }
             Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
             Message::FetchKeptRecord { at, .. } => repair.lending.asked(cx, from, at),
             Message::KeptRecord(record) => Lending::answered(cx, record),
             Message::FetchPages {
-                id, pages, through, ..
-            } => repair.source.asked(cx, from, id, pages, through),
+                id,
+                pages,
+                through,
+                epochs,
+            } => repair.source.asked(cx, from, id, pages, through, epochs),
             Message::OldLog {
                 from: at,
                 records,

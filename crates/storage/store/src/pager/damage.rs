@@ -181,6 +181,7 @@ impl Pager {
         {
             return Patched::Refused(Damage::Ahead { found });
         }
+        self.map.learn(page, &image);
         self.heal(page, Some(image), out);
         Patched::Repaired
     }

@@ -8,6 +8,7 @@
 //! (`replicate.rs`). The caller says what is `committed`. A record is `applied` to the pages once it
 //! is both committed and durable here, so no page is ever ahead of this copy's log (I3, I4).
 
+mod ancestry;
 mod borrowed;
 mod check;
 mod checkpoints;

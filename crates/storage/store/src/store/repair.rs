@@ -10,7 +10,7 @@ use crate::outbox::Event;
 use crate::pager::{Patched, Purpose};
 use crate::rebuild::{self, Patchwork};
 use crate::routine::Routine;
-use crate::{EpochId, PageFault, PageId, Position, ReadId, Record, VerifiedPage, WantedPages, log};
+use crate::{PageFault, PageId, Position, ReadId, Record, VerifiedPage, WantedPages, log};
 
 impl Store {
     /// The pages that are damaged, or probably out of date. Reading one settles which.
@@ -104,16 +104,6 @@ impl Store {
             return Patched::NotNeeded;
         }
         self.pager.patch(page, image, &mut self.out)
-    }
-
-    /// The ids of the epoch that `position` lies in, and of all later ones.
-    pub fn epoch_ids_from(&self, position: Position) -> &[EpochId] {
-        self.log.epochs.ids_from(position)
-    }
-
-    /// Whether versions of those epochs may name other bytes here.
-    pub fn disputes(&self, ids: &[EpochId]) -> bool {
-        self.log.epochs.disputes(ids)
     }
 
     /// What to ask of a copy that was set aside.
