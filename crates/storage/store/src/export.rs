@@ -34,6 +34,15 @@ impl VerifiedPage {
         page::recognise(image, identity)
     }
 
+    /// An empty page of any version, for the thin copies of benchmarks.
+    #[cfg(feature = "sabotage")]
+    pub fn made_up(identity: Identity, page: PageId, version: Lsn) -> Self {
+        Self::seal(
+            Buffer::zeroed(PAGE_BYTES),
+            Stamp::new(identity, page, version),
+        )
+    }
+
     /// The same content and version, as a page of another database.
     pub fn reissue(&self, identity: Identity, page: PageId) -> Self {
         let version = self.version();
