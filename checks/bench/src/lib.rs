@@ -6,12 +6,12 @@
 pub mod admin;
 pub mod bottleneck;
 pub mod cluster;
-pub mod fleet;
 pub mod folders;
 pub mod idle;
 pub mod load;
 pub mod logins;
 pub mod mixes;
 pub mod pressure;
+pub mod scale;
 pub mod sick_server;
 pub mod storm;

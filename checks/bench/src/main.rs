@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{fleet, folders, idle, logins, mixes, sick_server, storm};
+use candor_bench::{folders, idle, logins, mixes, scale, sick_server, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,7 +14,7 @@ enum Command {
     /// A server's peak load on each node for as long as you like, with a record of each wait
     Peak(mixes::peak::Options),
     /// Start many nodes on a small etcd: a cold start, idling, an import and a dead node
-    Scale(fleet::Options),
+    Scale(scale::Options),
     /// A fleet's shape on one machine: the waits while one server is sick. Needs root and etcd
     Fleet(sick_server::Options),
     /// Lose many pages at once under load, and time the mail and the repair
@@ -38,7 +38,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Mix(options) => mixes::run(*options).await,
             Command::Peak(options) => mixes::peak::run(options).await,
             Command::Fleet(options) => sick_server::run(options).await,
-            Command::Scale(options) => fleet::run(options).await,
+            Command::Scale(options) => scale::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,

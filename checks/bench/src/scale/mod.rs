@@ -24,7 +24,7 @@ use etcd::Etcd;
 use nodes::Nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SETTLING_TIME: Duration = Duration::from_secs(8);
+const SETTLING_TIME: Duration = Duration::from_secs(15);
 const MAIL_USERS: usize = 200;
 const CLIENTS_AT_ONCE: usize = 16;
 /// Of [`PASSWORD`].
@@ -141,8 +141,9 @@ impl Fleet {
     }
 
     async fn lose_a_node(&mut self) -> anyhow::Result<()> {
-        let (before, last) = (self.usage().await?, self.nodes.count);
+        let (mut before, last) = (self.usage().await?, self.nodes.count);
         self.nodes.kill_from(last - 1).await?;
+        before.nodes_cpu = self.nodes.cpu_time();
         let is_elsewhere = |active: Option<u32>| active.is_some_and(|it| it != u32::from(last));
         let is_online = |it: &Status| it.databases.iter().all(|it| is_elsewhere(it.active));
         self.time("a node is killed: all online", &before, is_online)
