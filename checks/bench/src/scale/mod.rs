@@ -24,7 +24,8 @@ use etcd::Etcd;
 use nodes::Nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SETTLING_TIME: Duration = Duration::from_secs(15);
+/// A copy is idle only once its checkpoint has been made and read back.
+const SETTLING_TIME: Duration = Duration::from_secs(75);
 const MAIL_USERS: usize = 200;
 const CLIENTS_AT_ONCE: usize = 16;
 /// Of [`PASSWORD`].
@@ -40,8 +41,8 @@ pub struct Options {
     /// For all three members together
     #[arg(long, default_value_t = 0.5)]
     etcd_cores: f64,
-    /// How long the idle fleet is measured
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    /// How long the idle fleet is measured, after 75 s for it to settle. With 0 it is not
+    #[arg(long, default_value_t = 20)]
     idle_seconds: u64,
     /// How long each step may take
     #[arg(long, default_value_t = 120)]
@@ -105,10 +106,12 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     fleet.restart_etcd().await?;
     fleet.start("cold start").await?;
 
-    sleep(SETTLING_TIME).await;
-    let before = fleet.usage().await?;
-    sleep(Duration::from_secs(options.idle_seconds)).await;
-    fleet.report("idle", &before).await?;
+    if options.idle_seconds > 0 {
+        sleep(SETTLING_TIME).await;
+        let before = fleet.usage().await?;
+        sleep(Duration::from_secs(options.idle_seconds)).await;
+        fleet.report("idle", &before).await?;
+    }
 
     let before = fleet.usage().await?;
     fleet.admin.status().await?;
