@@ -15,3 +15,4 @@ pub mod pressure;
 pub mod scale;
 pub mod sick_server;
 pub mod storm;
+pub mod wide;

@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{folders, idle, logins, mixes, scale, sick_server, storm};
+use candor_bench::{folders, idle, logins, mixes, scale, sick_server, storm, wide};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -21,6 +21,8 @@ enum Command {
     Storm(storm::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
     Folders(folders::Options),
+    /// Time every command, in small and large accounts, beside another server, and compare the answers
+    Wide(wide::Options),
     /// Hold many idling sessions on one node: their memory, and how soon they hear of mail
     Idle(idle::Options),
     /// Time deliveries during storms of logins, and right passwords during a flood of wrong ones
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Scale(options) => scale::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
+            Command::Wide(options) => wide::run(options).await,
             Command::Idle(options) => idle::run(options).await,
             Command::Logins(options) => logins::run(options).await,
             Command::Neighbours(options) => neighbours::run(options).await,
