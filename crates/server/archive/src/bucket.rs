@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -23,6 +23,8 @@ const S3_RETRIES: usize = 2;
 const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(50);
 /// Several times the largest that is written: the manifest of a database of 2 TB.
 const MAX_OBJECT_BYTES: u64 = 64 << 20;
+
+const NAMES_A_PAGE: usize = 1000;
 
 /// Since the process started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ impl Bucket {
         };
         // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.
         let s3 = AmazonS3Builder::from_env().with_allow_http(true);
+        // A bucket with Object Lock takes no object without a checksum.
+        let s3 = s3.with_checksum_algorithm(Checksum::SHA256);
         let s3 = s3.with_bucket_name(name).with_retry(retry).build();
         let s3 = s3.map_err(|error| ArchiveError::Unavailable {
             url: url.to_owned(),
@@ -256,9 +260,22 @@ impl Bucket {
 
     /// The full names of all objects under a prefix, however deep.
     pub(crate) async fn list_all(&self, prefix: &str) -> Result<Vec<String>> {
-        let listing = self.store.list(Some(&prefix.into()));
-        let names = listing.map_ok(|it| it.location.to_string()).try_collect();
-        Ok(self.request(names).await?.unwrap_or_default())
+        let objects = self.list_with_sizes(prefix).await?;
+        Ok(objects.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, with their sizes. It takes as long as it needs, while each page comes in time.
+    pub(crate) async fn list_with_sizes(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let mut pages = (self.store.list(Some(&prefix.into()))).try_chunks(NAMES_A_PAGE);
+        let mut objects = Vec::new();
+        loop {
+            let next = async { pages.try_next().await.map_err(|error| error.1) };
+            let page = self.request(next).await?.flatten().unwrap_or_default();
+            objects.extend(page.iter().map(|it| (it.location.to_string(), it.size)));
+            if page.len() < NAMES_A_PAGE {
+                return Ok(objects);
+            }
+        }
     }
 
     pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {

@@ -80,12 +80,12 @@ impl Timeline {
 
     /// With their sizes.
     pub async fn packs(&self) -> Result<BTreeMap<PackName, u64>> {
-        let listing = self
-            .bucket()
-            .list(&format!("{}/packs", self.prefix))
-            .await?;
-        let parse = |(name, bytes): &(String, u64)| Some((PackName::parse(name)?, *bytes));
-        Ok(listing.objects.iter().filter_map(parse).collect())
+        let folder = format!("{}/packs/", self.prefix);
+        let objects = self.bucket().list_with_sizes(&folder).await?;
+        let parse = |(name, bytes): &(String, u64)| {
+            Some((PackName::parse(name.strip_prefix(&folder)?)?, *bytes))
+        };
+        Ok(objects.iter().filter_map(parse).collect())
     }
 
     /// The same, without those that a scrub has found damaged.
@@ -113,14 +113,29 @@ impl Timeline {
         format!("{}/damaged/{pack}", self.prefix)
     }
 
-    /// Whether all the packs that a set names are listed as sound, in their full size.
-    pub async fn has_packs_of(&self, set: SetName) -> Result<bool> {
-        let (manifest, packs) = (
-            self.usable(self.manifest(set).await)?,
-            self.sound_packs().await?,
-        );
+    /// Whether all the packs that a set names are among the sound `packs`, in their full size.
+    pub async fn has_packs_of(
+        &self,
+        set: SetName,
+        packs: &BTreeMap<PackName, u64>,
+    ) -> Result<bool> {
+        let manifest = self.usable(self.manifest(set).await)?;
         let is_there = |it: &Pack| packs.get(&it.name) == Some(&it.bytes.into());
         Ok(manifest.is_some_and(|it| it.packs.values().all(is_there)))
+    }
+
+    /// The sets that lack a pack.
+    pub async fn spoilt_among(&self, sets: &BTreeSet<SetName>) -> Result<Vec<SetName>> {
+        let mut spoilt = Vec::new();
+        if !sets.is_empty() {
+            let packs = self.sound_packs().await?;
+            for &set in sets {
+                if !self.has_packs_of(set, &packs).await? {
+                    spoilt.push(set);
+                }
+            }
+        }
+        Ok(spoilt)
     }
 
     pub async fn shard(&self, shard: u64) -> Result<Vec<SegmentName>> {

@@ -1,5 +1,6 @@
 //! What the archive holds of one timeline, and so what is due.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_store::Position;
@@ -21,6 +22,8 @@ pub(crate) struct Progress {
     base: Option<SetName>,
     /// The newest that is not partial.
     pub last_set: Option<SetName>,
+    /// Nothing counts as restorable until their packs have been looked for.
+    unchecked: BTreeSet<SetName>,
 }
 
 impl Progress {
@@ -42,6 +45,7 @@ impl Progress {
             end,
             base: None,
             last_set: None,
+            unchecked: BTreeSet::new(),
         };
         finished().for_each(|&set| progress.set_uploaded(set));
         progress
@@ -49,7 +53,8 @@ impl Progress {
 
     /// How far the archive alone could bring the database back.
     pub fn restorable(&self) -> Option<Position> {
-        (self.base.filter(|set| set.through <= self.end)).map(|_| self.end)
+        let base = self.base.filter(|_| self.unchecked.is_empty())?;
+        (base.through <= self.end).then_some(self.end)
     }
 
     pub fn set_uploaded(&mut self, set: SetName) {
@@ -60,10 +65,19 @@ impl Progress {
         }
     }
 
-    /// That set has lost pages. If it is the last, another is due.
-    pub fn forget_sets(&mut self, spoilt: SetName) {
-        self.base = None;
-        self.last_set.take_if(|it| *it == spoilt);
+    pub fn await_check_of(&mut self, sets: BTreeSet<SetName>) {
+        self.unchecked = sets;
+    }
+
+    pub fn unchecked_sets(&self) -> BTreeSet<SetName> {
+        self.unchecked.clone()
+    }
+
+    /// The `spoilt` ones have lost pages. If the last is among them, another is due.
+    pub fn sets_checked(&mut self, spoilt: &[SetName]) {
+        self.unchecked.clear();
+        self.base.take_if(|_| !spoilt.is_empty());
+        self.last_set.take_if(|it| spoilt.contains(it));
     }
 
     /// No copy has the log up to `position` any more. Only a set from there on makes up for that.

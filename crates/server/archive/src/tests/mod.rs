@@ -7,6 +7,7 @@ mod joints;
 mod labels;
 mod limits;
 mod lost_timeline;
+mod many_packs;
 mod rig;
 mod rules;
 mod times;

@@ -271,6 +271,7 @@ impl<C: LiveCopy> Archiver<C> {
             .ok_or(ArchiveError::NotUploading)?
             .id;
         let (progress, end) = self.watched(self.survey(timeline)).await?;
+        let unchecked = progress.unchecked_sets();
         let last_change = self.watched(timeline.last_change()).await?;
         self.state.lock().last_change = last_change.map_or(UnixMs(0), |it| it.time);
         if !self.catches_up(timeline, progress.end).await? {
@@ -287,14 +288,20 @@ impl<C: LiveCopy> Archiver<C> {
             (state.progress, state.archive, state.log_end) = (Some(progress), archive, end);
         }
         self.note(Task::Log, &Ok(()));
+        // Listing the packs of a large database takes minutes, so the log does not wait for it.
+        let page_sets = async {
+            let spoilt = timeline.spoilt_among(&unchecked).await?;
+            self.with_progress(|it| it.sets_checked(&spoilt))?;
+            self.upload_page_sets(timeline).await
+        };
         tokio::select! {
             ended = self.upload_log(timeline, end) => ended,
-            ended = self.upload_page_sets(timeline) => ended,
+            ended = page_sets => ended,
             ended = self.keep_up(timeline) => ended,
         }
     }
 
-    /// What a listing shows, and the point at which the archived log ends.
+    /// What a listing of the sets and the log shows, and the point at which the archived log ends.
     pub(super) async fn survey(&self, timeline: &Timeline) -> Result<(Progress, Option<LogPoint>)> {
         let mut sets = timeline.sets().await?;
         sets.retain(|set| set.kind != SetKind::Partial);
@@ -323,11 +330,7 @@ impl<C: LiveCopy> Archiver<C> {
         let mut progress = Progress::new(&sets, &segments, start);
         // A restore takes the newest set, and one that is holed leans on the whole one before.
         let whole = sets.iter().rfind(|set| set.kind == SetKind::Whole);
-        for &set in BTreeSet::from_iter(sets.last().into_iter().chain(whole)) {
-            if !timeline.has_packs_of(set).await? {
-                progress.forget_sets(set);
-            }
-        }
+        progress.await_check_of(sets.last().into_iter().chain(whole).copied().collect());
         Ok((progress, end))
     }
 
@@ -345,7 +348,8 @@ impl<C: LiveCopy> Archiver<C> {
             self.state.lock().is_outdated = true;
         }
         checked?;
-        let (found, _) = self.survey(timeline).await?;
+        let (mut found, _) = self.survey(timeline).await?;
+        found.sets_checked(&timeline.spoilt_among(&found.unchecked_sets()).await?);
         let is_whole = found.end >= believed.0 && found.restorable() >= believed.1;
         if !is_whole {
             tracing::warn!(

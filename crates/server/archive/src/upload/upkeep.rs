@@ -193,7 +193,7 @@ impl Timeline {
         let segments = self.segments_between(Position(0), last_needed).await?;
         let mut anchor = None;
         for set in Vec::from_iter(anchors(&sets, &segments, cutoff).take(MAX_ANCHORS_TRIED)) {
-            if self.has_packs_of(set).await? {
+            if self.has_packs_of(set, &self.sound_packs().await?).await? {
                 anchor = Some(set);
                 break;
             }
