@@ -66,6 +66,8 @@ pub struct Options {
     fleet: FleetSettings,
     #[command(flatten)]
     archive: candor_config::ArchiveOptions,
+    #[command(flatten)]
+    restore: super::restore_plan::PlanOptions,
 }
 
 #[derive(Clone)]
@@ -75,7 +77,7 @@ pub struct Host {
     rack: Option<String>,
 }
 
-pub fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run(options: Options) -> anyhow::Result<()> {
     let hosts: Vec<_> = (1..).map(NodeId).zip(&options.hosts).collect();
     if hosts.len() < COPIES {
         bail!("a cluster needs at least {COPIES} hosts, one for each copy of a database");
@@ -103,7 +105,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     if archive.as_ref().is_some_and(|it| it.unencrypted) {
         bail!("--archive needs --archive-key. Put that file at the same path on every host");
     }
-    let cluster = Cluster {
+    let mut cluster = Cluster {
         keys: Keys::generate(),
         token_hashes: Default::default(),
         link_keys: Default::default(),
@@ -115,6 +117,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         coordinator: CoordinatorChoice::Etcd(etcd),
         members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
     };
+    let key_file = options.archive.archive_key.as_deref();
+    let plan = options.restore.plan(key_file, &mut cluster).await?;
     cluster.layout().validate()?;
 
     let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
@@ -188,7 +192,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     if archive.is_some() {
         say("Nothing is archived until you run:\n    candor archive begin --config FILE");
     }
-    Ok(())
+    plan.map_or(Ok(()), |it| super::restore_plan::save(&it, &options.out))
 }
 
 impl Host {

@@ -22,6 +22,7 @@ mod put_back;
 mod quarantine;
 pub mod restore;
 mod restored_level;
+mod restore_plan;
 pub mod status;
 pub mod upgrade;
 mod user;
@@ -201,7 +202,7 @@ impl Command {
         match self {
             Self::Dev(options) => dev::run(options).await,
             Self::Drill(options) => drill::run(options).await,
-            Self::Init(options) => init::run(options),
+            Self::Init(options) => init::run(options).await,
             Self::Certify(options) => certify::run(options),
             Self::Node {
                 command: Some(command),

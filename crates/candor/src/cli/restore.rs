@@ -1,7 +1,6 @@
 //! `candor restore`: the files of a new cluster, from an archive alone. And `candor user restore`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -10,11 +9,12 @@ use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
-use candor_mail::{Address, LIFT_STEP_SECONDS};
+use candor_host::await_next_lift_step;
+use candor_mail::Address;
 use candor_process::files::FolderLock;
 use candor_process::say;
 use candor_replica::NodeId;
-use candor_store::{Config, PAGE_BYTES};
+use candor_store::Config;
 
 use super::archive::{Source, archived_identity};
 use super::client::Client;
@@ -97,12 +97,6 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         false => say("restored. docs/operating/archive.md says how to put it on those hosts"),
     }
     Ok(())
-}
-
-/// The next restore knows nothing of this one, so only the clock can give it higher UIDVALIDITYs.
-async fn await_next_lift_step() {
-    let step_ms = u64::from(LIFT_STEP_SECONDS) * 1000;
-    tokio::time::sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
 }
 
 async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
@@ -225,32 +219,6 @@ pub async fn user(
 }
 
 fn tell(database: DatabaseId, restored: &Restored) {
-    let size = ByteSize(restored.pages * PAGE_BYTES as u64);
-    say(format_args!(
-        "database {database}: {size}, as of {}",
-        restored.time
-    ));
-    if let Some(until) = restored.complete_until {
-        say(format_args!(
-            "  the archive is complete up to {until}, and lacks whatever was saved later"
-        ));
-    }
-    if restored.has_changes_in_doubt {
-        say(
-            "  it ends with changes that an active had logged when it died. They may not have been confirmed",
-        );
-    }
-    (restored.damaged.iter())
-        .for_each(|damaged| say(format_args!("  {damaged}, and was not used")));
-    if let Some(cause) = &restored.cut_short_by {
-        say(format_args!(
-            "  GIVEN UP: all that was saved later, since {cause}"
-        ));
-    }
-    if !restored.lost_pages.is_empty() {
-        say(format_args!(
-            "  LOST: {}. `candor status` will name the mailboxes that need them",
-            count(restored.lost_pages.len() as u64, "page")
-        ));
-    }
+    let report = restored.report().join("\n  ");
+    say(format_args!("database {database}: {report}"));
 }

@@ -11,6 +11,7 @@ mod link_keys;
 mod proxies;
 mod read;
 mod repair;
+mod restore_plan;
 mod security;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_rack
 pub use link_keys::LinkKeys;
 pub use proxies::Proxies;
 pub use repair::RepairTable;
+pub use restore_plan::RestorePlan;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
 pub use tokens::{OPERATOR, new_token, token_hash};
 

@@ -36,6 +36,7 @@ use crate::node_numbers::{self, NodeNumbers};
 use crate::peers::OpenQuestions;
 use crate::placements::Placements;
 use crate::push::Debts;
+use crate::restoring::{RestoreSource, Restoring};
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
@@ -70,6 +71,7 @@ pub struct HostSettings {
     pub roster: Roster,
     /// The format level that the data folder has recorded.
     pub level: u64,
+    pub restore: Option<RestoreSource>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +121,7 @@ pub(crate) struct Shared {
     pub redirect_waits: Notify,
     pub recorder: Recorder,
     pub archive: std::sync::OnceLock<crate::archive::Archive>,
+    pub restoring: Option<Arc<Restoring>>,
     pub set_aside: SetAside,
     pub links: Links,
     pub coordinator: Coordinator,
@@ -156,6 +159,10 @@ impl Host {
         peers.remove(&me);
         let (run, pacer) = (crate::random(), Pacer::default());
         pacer.health().start(me, &nodes, Duration::ZERO);
+        let restoring = settings.restore.map(|source| {
+            let own = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&me));
+            Restoring::start(source, &settings.data_folder, own.collect())
+        });
         let host = Self(Arc::new(Shared {
             me,
             storage_secret: settings.storage_secret,
@@ -175,6 +182,7 @@ impl Host {
             redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             archive: Default::default(),
+            restoring: restoring.transpose()?,
             set_aside: SetAside::new(&settings.data_folder),
             links: Links::new(LinkSettings {
                 me,

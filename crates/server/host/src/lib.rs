@@ -26,6 +26,7 @@ mod placements;
 mod push;
 mod reach;
 mod relays;
+mod restoring;
 mod router;
 mod set_aside;
 mod space;
@@ -42,6 +43,7 @@ pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSourc
 pub use keeper::Keeper;
 pub use push::Lookout;
 pub use reach::Reach;
+pub use restoring::{RestoreSource, await_next_lift_step};
 pub use router::Caller;
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;

@@ -20,6 +20,9 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
     let mut first_opening = Some(host.0.memory.openings.subscribe());
     host.0.memory.await_loaded().await;
+    if let Some(restoring) = &host.0.restoring {
+        restoring.await_copy(&host, &copy).await;
+    }
     loop {
         let opening = first_opening.take();
         let folder = identify_folder(&host, &copy).await;

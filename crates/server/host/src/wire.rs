@@ -75,6 +75,7 @@ pub(crate) enum Question {
     },
     /// By the node's own wall clock.
     Time,
+    Restore(DatabaseId, crate::restoring::Ask),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,6 +98,7 @@ pub(crate) enum Response {
     Members(KnownNodes),
     Memory(NodeMemory),
     Time(UnixMs),
+    Restore(crate::restoring::Told),
 }
 
 impl Frame {
@@ -106,6 +108,7 @@ impl Frame {
             Self::Replica(..) | Self::Health(_) | Self::Poll(..) | Self::Vote(..) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
+            Self::Ask(_, Question::Restore(_, crate::restoring::Ask::Order(..))) => Lane::Bulk,
             _ => Lane::Calls,
         }
     }

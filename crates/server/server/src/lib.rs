@@ -27,10 +27,10 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use candor_admin_api::faults::Injector;
 use candor_cluster::{Build, Coordinator, Roster};
-use candor_config::Config;
 use candor_config::DataFolder;
+use candor_config::{Config, RestorePlan, read_archive_key};
 use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
-use candor_host::{Host, HostSettings};
+use candor_host::{Host, HostSettings, RestoreSource};
 use candor_process::{self as process, StopSignals};
 use candor_service::Floor;
 use candor_service::HostService;
@@ -99,6 +99,8 @@ async fn serve(
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
     let scrubbed = mounts.clone();
     let settings = config.clone();
+    let restore = tokio::task::spawn_blocking(move || restore_source(&settings)).await??;
+    let settings = config.clone();
     let disk = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let databases = config.cluster.layout().database_ids().collect();
     let files = (shutdown.files).get_or_init(|| DeletedFiles { disk, databases });
@@ -152,6 +154,7 @@ async fn serve(
         tls: tls.peers.clone(),
         cache_bytes: memory::for_pages(config.cache_bytes()),
         repair: config.repair,
+        restore,
         data_folder: config.data_dir.clone(),
         identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
         roster: roster.clone(),
@@ -193,6 +196,20 @@ async fn serve(
         removal = overseer.follow_members(folder.path.clone(), &roster) => bail!(removal),
         mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
     }
+}
+
+fn restore_source(config: &Config) -> anyhow::Result<Option<RestoreSource>> {
+    let Some(plan) = RestorePlan::load(&config.data_dir, config.cluster.keys.cluster_id)? else {
+        return Ok(None);
+    };
+    Ok(Some(RestoreSource {
+        url: plan.url,
+        key: read_archive_key(plan.key_file.as_deref())?,
+        history: plan.history,
+        at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
+        accepts_loss: plan.accept_data_loss,
+        plan_file: config.data_dir.join(RestorePlan::FILE),
+    }))
 }
 
 fn open_disk(config: &Config) -> anyhow::Result<Arc<FileDisk>> {

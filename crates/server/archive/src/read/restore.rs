@@ -43,6 +43,37 @@ pub struct Restored {
     pub damaged: Vec<Damaged>,
 }
 
+impl Restored {
+    /// For the operator, line by line.
+    pub fn report(&self) -> Vec<String> {
+        let size = bytesize::ByteSize(self.pages * PAGE_BYTES as u64);
+        let mut lines = vec![format!("{size}, as of {}", self.time)];
+        lines.extend(self.complete_until.map(|until| {
+            format!("the archive is complete up to {until}, and lacks whatever was saved later")
+        }));
+        if self.has_changes_in_doubt {
+            lines.push(
+                "it ends with changes that an active had logged when it died. They may not have been confirmed".into(),
+            );
+        }
+        lines.extend(
+            self.damaged
+                .iter()
+                .map(|it| format!("{it}, and was not used")),
+        );
+        if let Some(cause) = &self.cut_short_by {
+            lines.push(format!("GIVEN UP: all that was saved later, since {cause}"));
+        }
+        if let lost @ 1.. = self.lost_pages.len() {
+            let pages = if lost == 1 { "page" } else { "pages" };
+            lines.push(format!(
+                "LOST: {lost} {pages}. `candor status` will name the mailboxes that need them"
+            ));
+        }
+        lines
+    }
+}
+
 struct Copies<'a> {
     disks: &'a [&'a dyn Disk],
     config: Config,

@@ -68,6 +68,7 @@ impl Rig {
             let roster = Roster::default();
             let settings = HostSettings {
                 level: 0,
+                restore: None,
                 tidy_up: || (),
                 roster: roster.clone(),
                 identify_folder: Arc::new(|| Ok(candor_replica::DataFolderId(0))),

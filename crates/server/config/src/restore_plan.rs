@@ -1,0 +1,44 @@
+//! The file in a new node's data folder that has it restore its copies from an archive.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use candor_archive::UnixMs;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestorePlan {
+    /// The id of the new cluster.
+    #[serde(with = "hex")]
+    pub cluster: [u8; 16],
+    pub url: String,
+    pub key_file: Option<PathBuf>,
+    /// The id of the archived cluster.
+    pub history: String,
+    /// By default, the latest.
+    pub at_unix_ms: Option<UnixMs>,
+    pub accept_data_loss: bool,
+}
+
+impl RestorePlan {
+    pub const FILE: &str = "restore.json";
+
+    pub fn load(data_folder: &Path, cluster: [u8; 16]) -> anyhow::Result<Option<Self>> {
+        let file = data_folder.join(Self::FILE);
+        let unreadable = || format!("cannot read {}", file.display());
+        let text = match candor_text::read_settings(&file) {
+            // A node with a failing disk still starts.
+            Err(error) if error.kind() == ErrorKind::NotFound || !file.exists() => return Ok(None),
+            text => text.with_context(unreadable)?,
+        };
+        let plan: Self = serde_json::from_str(&text).with_context(unreadable)?;
+        ensure!(
+            plan.cluster == cluster,
+            "{} is another cluster's. Use the one that `candor init` wrote with this config",
+            file.display()
+        );
+        Ok(Some(plan))
+    }
+}

@@ -1,0 +1,278 @@
+//! A new cluster's nodes restore their own copies from an archive, and open each once it is whole.
+//!
+//! A database's first node reads the archive once, and writes all three copies from memory. Each is
+//! *staged* apart from the node's other files, and *sealed* when whole. The first node puts its copy
+//! in place only when all three are sealed, and the others follow it. A restore begins only while
+//! all three nodes wait for it, so a disk that comes back with its plan replaces no mail.
+
+mod remote;
+mod staging;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_archive::{ArchiveError, Bucket, History, Key, Restored, UnixMs};
+use candor_disk::{DatabaseId, Disk};
+use candor_mail::LIFT_STEP_SECONDS;
+use candor_replica::NodeId;
+use candor_store::LogPoint;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::copy::HostedCopy;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+use crate::{Host, lifecycle};
+use remote::RemoteDisk;
+use staging::{Order, Staging};
+
+const THREADS: usize = 4;
+/// For each node. One takes up to 200 MiB of memory.
+const DATABASES_AT_ONCE: usize = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const STAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// A damaged archive is read again no more often than this.
+const LAST_RETRY: Duration = Duration::from_secs(600);
+
+pub struct RestoreSource {
+    pub url: String,
+    pub key: Key,
+    pub history: String,
+    pub at: UnixMs,
+    pub accepts_loss: bool,
+    /// It is deleted once the node has all its copies.
+    pub plan_file: PathBuf,
+}
+
+pub(crate) struct Restoring {
+    source: RestoreSource,
+    history: OnceCell<History>,
+    runtime: Handle,
+    staging: Staging,
+    turns: Semaphore,
+    unfinished: Mutex<BTreeSet<DatabaseId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Ask {
+    Stage,
+    /// With the random id of the attempt that it belongs to.
+    Order(u64, Order),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Told {
+    Stage(Stage),
+    Done(Result<staging::Outcome, String>),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// The node runs an empty copy, since it has no plan.
+    Unplanned,
+    Waiting,
+    InPlace,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Node(#[from] io::Error),
+}
+
+impl Restoring {
+    pub fn start(
+        source: RestoreSource,
+        data_folder: &Path,
+        databases: BTreeSet<DatabaseId>,
+    ) -> io::Result<Arc<Self>> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .thread_name("restore")
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        // Like the host, it lives as long as the process.
+        std::mem::forget(runtime);
+        Ok(Arc::new(Self {
+            source,
+            history: OnceCell::new(),
+            runtime: handle,
+            staging: Staging::new(data_folder),
+            turns: Semaphore::new(DATABASES_AT_ONCE),
+            unfinished: Mutex::new(databases),
+        }))
+    }
+
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let restoring = self.clone();
+        let done = self.runtime.spawn_blocking(move || work(&restoring)).await;
+        done.expect("its runtime never stops")
+    }
+
+    /// Returns once the copy may be opened.
+    pub async fn await_copy(self: &Arc<Self>, host: &Host, copy: &HostedCopy) {
+        let id = copy.id;
+        if !self.unfinished.lock().contains(&id) {
+            return;
+        }
+        let mut retry = FIRST_RETRY;
+        while let Err(failure) = self.obtain(host, copy).await {
+            tracing::warn!("database {id}: its restore failed, and is tried again: {failure}");
+            copy.close(format!("its restore failed, and is tried again: {failure}"));
+            retry = match failure {
+                Failure::Node(_)
+                | Failure::Archive(ArchiveError::Disk(_) | ArchiveError::Unavailable { .. }) => {
+                    FIRST_RETRY
+                }
+                Failure::Archive(_) => (retry * 8).min(LAST_RETRY),
+            };
+            sleep(retry).await;
+        }
+        self.blocking(move |it| it.note_finished(id)).await;
+    }
+
+    async fn obtain(self: &Arc<Self>, host: &Host, copy: &HostedCopy) -> Result<(), Failure> {
+        let id = copy.id;
+        if !self.blocking(move |it| it.staging.expect(id)).await? {
+            return Ok(());
+        }
+        let nodes = host.layout().copies(id);
+        let others = Vec::from_iter(nodes.iter().copied().filter(|&it| it != host.me()));
+        let mut shown = String::new();
+        loop {
+            let stages = join_all(others.iter().map(|&it| host.restore_stage(it, id))).await;
+            if stages.contains(&Some(Stage::InPlace)) {
+                break;
+            }
+            let unready = (others.iter().zip(stages)).find(|it| it.1 != Some(Stage::Waiting));
+            let state = match unready {
+                Some((node, None)) => format!("its restore waits for node {node}"),
+                Some((node, _)) => format!("node {node} has started without the restore's plan"),
+                None => format!("node {} is restoring it", nodes[0]),
+            };
+            if state != shown {
+                copy.close(state.clone());
+                shown = state;
+            }
+            if unready.is_none() && nodes[0] == host.me() {
+                self.lead(host, id, nodes).await?;
+                break;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(self.blocking(move |it| it.staging.put_in_place(id)).await?)
+    }
+
+    async fn lead(
+        self: &Arc<Self>,
+        host: &Host,
+        id: DatabaseId,
+        nodes: Vec<NodeId>,
+    ) -> Result<(), Failure> {
+        let (turn, host) = (self.turns.acquire().await, host.clone());
+        let began = Instant::now();
+        let restored = self.blocking(move |it| it.write_copies(&host, id, &nodes));
+        let restored = restored.await?;
+        drop(turn);
+        let seconds = began.elapsed().as_secs_f32();
+        for line in restored.report() {
+            tracing::info!(seconds, "database {id} is restored: {line}");
+        }
+        await_next_lift_step().await;
+        Ok(())
+    }
+
+    fn write_copies(
+        &self,
+        host: &Host,
+        id: DatabaseId,
+        nodes: &[NodeId],
+    ) -> Result<Restored, Failure> {
+        let source = &self.source;
+        let history = self.history.get_or_try_init(async || {
+            let (bucket, key) = (Bucket::open_with_backoff(&source.url)?, source.key.clone());
+            History::choose(bucket, key, Some(&source.history), source.at).await
+        });
+        let history = self.runtime.block_on(history)?;
+        let attempt = crate::random();
+        let begin = |&node| RemoteDisk::begin(host, node, id, attempt);
+        let copies = nodes.iter().map(begin).collect::<io::Result<Vec<_>>>()?;
+        let disks = Vec::from_iter(copies.iter().map(|it| it as &dyn Disk));
+        let archived = (host.0.storage_secret).identity_in(history.description().cluster_id, id);
+        let config = lifecycle::store_config(host, id);
+        let restore = history.restore(archived, source.at, source.accepts_loss, config, &disks);
+        let restored = self.runtime.block_on(restore)?;
+        copies.iter().try_for_each(RemoteDisk::seal)?;
+        Ok(restored)
+    }
+
+    fn note_finished(&self, id: DatabaseId) {
+        let mut unfinished = self.unfinished.lock();
+        if unfinished.remove(&id) && unfinished.is_empty() {
+            drop(unfinished);
+            // A plan that stays does no harm: the next start finds the copies, and tries again.
+            _ = std::fs::remove_file(&self.source.plan_file);
+            self.staging.tidy();
+            tracing::info!("this node's part of the restore is done");
+        }
+    }
+}
+
+/// The next restore knows nothing of this one, so only the clock can give it higher UIDVALIDITYs.
+pub async fn await_next_lift_step() {
+    let step_ms = u64::from(LIFT_STEP_SECONDS) * 1000;
+    sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
+}
+
+impl Host {
+    async fn restore_stage(&self, node: NodeId, id: DatabaseId) -> Option<Stage> {
+        let question = self.ask(node, Question::Restore(id, Ask::Stage));
+        match timeout(STAGE_TIMEOUT, question).await {
+            Ok(Response::Restore(Told::Stage(stage))) => Some(stage),
+            _ => None,
+        }
+    }
+
+    fn own_restore_stage(&self, id: DatabaseId) -> Option<Stage> {
+        if (self.0.restoring.as_ref()).is_some_and(|it| it.staging.expects(id)) {
+            return Some(Stage::Waiting);
+        }
+        let end = (self.0.copies.get(&id)?).inspect(|it| it.replica().store().end());
+        Some(match end.ok()? == LogPoint::GENESIS {
+            true => Stage::Unplanned,
+            false => Stage::InPlace,
+        })
+    }
+
+    pub(crate) fn answer_about_restore(&self, id: DatabaseId, ask: Ask, asker: Asker) {
+        match (ask, self.0.restoring.clone()) {
+            (Ask::Stage, _) => {
+                let told = self.own_restore_stage(id).map(Told::Stage);
+                self.respond(asker, told.map_or(Response::Nothing, Response::Restore));
+            }
+            (Ask::Order(..), None) => self.respond(asker, Response::Nothing),
+            (Ask::Order(attempt, order), Some(restoring)) => {
+                let host = self.clone();
+                restoring.runtime.clone().spawn_blocking(move || {
+                    let done = restoring.staging.obey(id, attempt, order);
+                    let told = Told::Done(done.map_err(|error| error.to_string()));
+                    host.respond(asker, Response::Restore(told));
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+"""A new cluster's nodes restore their own copies from one plan."""
+
+import json
+import shutil
+
+from harness.archive import ArchiveCase
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
+from harness.system import in_parallel, wait_until
+
+
+class FleetRestore(ArchiveCase):
+    def setUp(self):
+        super().setUp()
+        self.start(databases=4, users=16).wait_healthy()
+        self.deliver(self.users(), 2, 300_000)
+        self.saved = self.all_mail()
+        self.homes = [self.cluster.database_of(user) for user in self.users()]
+        self.flush()
+        self.cluster.stop()
+        self.bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(self.bucket.shutdown)
+        self.fleet = RestoringFleet(self.folder / "new", self.bucket, 4, "--archive-key", self.key)
+        self.addCleanup(self.fleet.destroy)
+        self.fleet.etcd.start()
+
+    def start_nodes(self, nodes):
+        in_parallel(lambda node: node.start(), nodes)
+
+    def await_online(self, wanted):
+        def online():
+            return {id for id, it in self.fleet.databases().items() if it["state"] == "online"}
+
+        wait_until(lambda: online() == wanted, lambda: f"only {wanted} online:\n{self.fleet.summary()}")
+
+    def reads_of(self, databases):
+        reads = dict(self.bucket.reads).items()
+        return sum(count for name, count in reads if any(f"/db{it}/" in name for it in databases))
+
+    def test_it_serves_what_is_whole_and_goes_on_through_slowdown_and_kills(self):
+        self.bucket.refused = {"/db0/"}
+        self.start_nodes(self.fleet.nodes)
+        self.await_online({1, 2, 3})
+        early = next(number for number, home in enumerate(self.homes) if home != 0)
+        self.assertEqual(self.mailbox(self.users()[early], self.fleet), self.saved[early])
+        self.assertGreater(self.bucket.refusals, 0)
+
+        reads = self.reads_of({1, 2, 3})
+        for node in self.fleet.nodes:
+            node.kill()
+        self.start_nodes(self.fleet.nodes)
+        self.bucket.refused = set()
+        self.fleet.wait_healthy()
+        self.assertEqual(self.all_mail(self.fleet), self.saved)
+        self.assertEqual(self.reads_of({1, 2, 3}), reads)
+        for database in range(4):
+            report = self.fleet.verify(database)
+            self.assertEqual((report["bad"], report["copies_identical"]), (0, True))
+        left = [node.data / name for node in self.fleet.nodes for name in ("restore.json", "restoring")]
+        wait_until(lambda: not any(it.exists() for it in left), "the plans to go")
+
+    def test_a_disk_that_returns_with_only_its_plan_replaces_no_mail(self):
+        self.start_nodes(self.fleet.nodes)
+        self.fleet.wait_healthy()
+        self.deliver(self.users(), cluster=self.fleet)
+        newer, reads = self.all_mail(self.fleet), self.reads_of(range(4))
+        node = self.fleet.nodes[0]
+        node.kill()
+        node.replace_disk()
+        self.fleet.give_plan(node)
+        node.start()
+        self.fleet.wait_healthy()
+        self.fleet.switch_over(0, node)
+        self.assertEqual(self.all_mail(self.fleet), newer)
+        self.assertEqual(self.reads_of(range(4)), reads)
+
+    def test_nodes_without_the_plan_begin_no_empty_database(self):
+        first, *others = self.fleet.nodes
+        for node in others:
+            (node.data / "restore.json").unlink()
+        self.start_nodes(self.fleet.nodes)
+        wait_until(lambda: "without the restore's plan" in json.dumps(first.status()), "the reason")
+        self.await_online(set())
+        for node in others:
+            node.kill()
+            shutil.rmtree(node.data)
+            node.data.mkdir()
+            self.fleet.give_plan(node)
+        self.start_nodes(others)
+        self.fleet.wait_healthy()
+        self.assertEqual(self.all_mail(self.fleet), self.saved)
