@@ -52,7 +52,8 @@ impl NodeMemory {
 
     /// Call it on the memory as it has been saved. It gives no vote until that covers the poll.
     pub fn vote(&self, database: DatabaseId, poll: &Poll, voters: &Voters) -> Option<Vote> {
-        let mut seen = self.databases.get(&database)?.clone();
+        // A record that nobody has claimed yet is no news, and so is never saved.
+        let mut seen = self.databases.get(&database).cloned().unwrap_or_default();
         let lacks_poll = seen.merge(&poll.seen);
         (self.may_vote && !lacks_poll).then(|| Vote {
             ticket: poll.ticket,
