@@ -21,6 +21,8 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let mut first_opening = Some(host.0.memory.openings.subscribe());
     host.0.memory.await_loaded().await;
     if let Some(restoring) = &host.0.restoring {
+        // A restored copy has no forcing to tell of, and the node must vote before it is whole.
+        first_opening = None;
         restoring.await_copy(&host, &copy).await;
     }
     loop {

@@ -109,7 +109,7 @@ impl Staging {
             fs::create_dir_all(self.folder())?;
             File::open(self.folder())?.sync_all()?;
             unless_absent(fs::remove_dir_all(self.staged(database)))?;
-            *current = Some((attempt, FileDisk::open(&self.folder())?));
+            *current = Some((attempt, FileDisk::open(self.folder())?));
         }
         let current = current.read();
         let (_, disk) = (current.as_ref().filter(|it| it.0 == attempt)).ok_or_else(unexpected)?;
