@@ -72,7 +72,9 @@ fn next_step(upgrade: &Upgrade) -> String {
              next change, or at `candor upgrade finish`."
         ),
         (_, None) => {
-            "Every node runs the new release. Any can go back until `candor upgrade finish`.".into()
+            "Every node runs the new release. Until `candor upgrade finish`, any can go back to a \
+             release that reads the cluster's level."
+                .into()
         }
         (done, Some(NodeStatus { id, up, .. })) => {
             let step = match up {

@@ -60,3 +60,35 @@ async fn greet(
     )
     .await
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Answers a hello with the same one, of a version that is so much lower.
+    async fn peer(versions_behind: u8) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let (mut reader, mut writer) = listener.accept().await?.0.into_split();
+            let mut magic_and_version = [0; 9];
+            reader.read_exact(&mut magic_and_version).await?;
+            magic_and_version[8] -= versions_behind;
+            writer.write_all(&magic_and_version).await?;
+            copy(&mut reader, &mut writer).await
+        });
+        address
+    }
+
+    #[tokio::test]
+    async fn only_a_peer_of_another_version_is_named() {
+        let peers = [(NodeId(2), peer(0).await), (NodeId(3), peer(2).await)];
+        assert_eq!(
+            find_old_peers(NodeId(1), peers.into_iter(), None).await,
+            [NodeId(3)]
+        );
+    }
+}
