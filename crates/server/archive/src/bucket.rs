@@ -1,5 +1,7 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
+use std::io::{Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    GetOptions, GetRange, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Flaw, Result, UnixMs};
@@ -233,9 +237,23 @@ impl Bucket {
         };
         let read = self.request(async {
             let found = self.store.get_opts(&name.into(), options).await?;
-            match found.range.end.saturating_sub(found.range.start) > MAX_OBJECT_BYTES {
-                true => Ok(None),
-                false => found.bytes().await.map(Some),
+            match (found.range.clone(), found) {
+                (range, _) if range.end.saturating_sub(range.start) > MAX_OBJECT_BYTES => Ok(None),
+                (
+                    range,
+                    GetResult {
+                        payload: GetResultPayload::File(file, _),
+                        ..
+                    },
+                ) => {
+                    let read = tokio::task::spawn_blocking(move || read_up_to(file, range)).await?;
+                    let failed = |error: std::io::Error| object_store::Error::Generic {
+                        store: "LocalFileSystem",
+                        source: error.into(),
+                    };
+                    read.map(Some).map_err(failed)
+                }
+                (_, found) => found.bytes().await.map(Some),
             }
         });
         let bytes = read.await?.ok_or_else(|| Flaw::Missing.of(name))?;
@@ -314,6 +332,15 @@ impl Bucket {
     }
 }
 
+/// A file that is written in place may have become shorter since it was opened.
+fn read_up_to(mut file: std::fs::File, range: Range<u64>) -> std::io::Result<Bytes> {
+    let length = range.end.saturating_sub(range.start);
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
 /// False if the file has another name too, as in a backup by hard links.
 fn write_in_place(path: &std::path::Path, content: &[u8]) -> std::io::Result<bool> {
     let file = std::fs::OpenOptions::new().write(true).open(path)?;
@@ -323,4 +350,28 @@ fn write_in_place(path: &std::path::Path, content: &[u8]) -> std::io::Result<boo
     file.write_all_at(content, 0)?;
     file.set_len(content.len() as u64)?;
     file.sync_data().map(|()| true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_does_not_fail_because_the_file_shrinks_under_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(&format!("file://{}", folder.path().display())).unwrap();
+        let file = std::fs::File::create(folder.path().join("marks")).unwrap();
+        let (is_reading, reader) = std::sync::mpsc::channel::<()>();
+        let writer = std::thread::spawn(move || {
+            while reader.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                file.set_len(100).unwrap();
+                file.set_len(99).unwrap();
+            }
+        });
+        for _ in 0..500 {
+            assert!(bucket.get("marks").await.unwrap().len() <= 100);
+        }
+        drop(is_reading);
+        writer.join().unwrap();
+    }
 }
