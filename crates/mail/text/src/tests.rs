@@ -50,3 +50,33 @@ fn too_much_is_refused_and_not_cut_short() {
     assert!(read_first_line(io::BufReader::new(io::repeat(b'x'))).is_err());
     assert_eq!(read_first_line(io::empty()).unwrap(), None);
 }
+
+#[test]
+fn streamed_lines_are_the_same_wherever_the_input_is_cut() {
+    let text = "\u{feff}é\r\n\r\r\n\u{feff}😀\r\n\nb\rlast";
+    let utf_16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [text.as_bytes(), &utf_16, b"\xe9\r", b"a\xc3"] {
+        let whole = Text::decode(bytes);
+        let expected = Vec::from_iter((1..).zip(whole.unchecked().lines().map(String::from)));
+        for cut in 0..bytes.len() {
+            let mut found = Vec::new();
+            let take = |number, line: &str| {
+                found.push((number, line.to_owned()));
+                Ok(())
+            };
+            for_each_line(bytes[..cut].chain(&bytes[cut..]), 100, take).unwrap();
+            assert_eq!(found, expected, "cut at {cut}");
+        }
+    }
+}
+
+#[test]
+fn an_endless_line_or_stream_is_refused() {
+    let refusal = |byte, max_bytes| {
+        for_each_line(io::repeat(byte), max_bytes, |_, _| Ok(()))
+            .unwrap_err()
+            .to_string()
+    };
+    assert!(refusal(b'a', u64::MAX).starts_with("line 1: it has over"));
+    assert_eq!(refusal(b'\n', 9), "it has over 9 bytes");
+}

@@ -53,7 +53,7 @@ pub struct Entry<'a> {
 #[derive(Debug, PartialEq, thiserror::Error)]
 #[error("line {number}: {problem}")]
 pub struct BadLine {
-    number: usize,
+    pub number: usize,
     problem: Problem,
 }
 
@@ -79,8 +79,13 @@ enum Problem {
 
 impl<'a> PasswdFile<'a> {
     pub fn parse(text: &'a Text, defaults: &Defaults) -> Self {
+        Self::of_lines((1..).zip(text.unchecked().lines()), defaults)
+    }
+
+    /// Some of a file's lines, each with its number.
+    pub fn of_lines(lines: impl Iterator<Item = (usize, &'a str)>, defaults: &Defaults) -> Self {
         let (mut file, mut seen) = (Self::default(), HashSet::new());
-        for (line, number) in text.unchecked().lines().zip(1..) {
+        for (number, line) in lines {
             if line.trim().is_empty() || line.starts_with('#') {
                 continue;
             }
@@ -100,11 +105,7 @@ impl<'a> PasswdFile<'a> {
     ) -> Result<Entry<'a>, Problem> {
         candor_text::check(line)?;
         let mut fields = line.splitn(8, ':');
-        let [user, password] = [(); 2].map(|()| fields.next().unwrap_or_default());
-        let address: Address = match &defaults.domain {
-            Some(domain) if !user.contains('@') => format!("{user}@{domain}").parse()?,
-            _ => user.parse()?,
-        };
+        let (address, password) = (address(line, defaults)?, fields.nth(1).unwrap_or_default());
         if !seen.insert(address.clone()) {
             return Err(Problem::Repeated);
         }
@@ -155,6 +156,15 @@ impl<'a> PasswdFile<'a> {
             }
         }
         Ok((quota > 0).then_some(quota))
+    }
+}
+
+/// Of the account that a line names, whatever else is wrong with it.
+pub fn address(line: &str, defaults: &Defaults) -> Result<Address, BadAddress> {
+    let user = line.split(':').next().unwrap_or_default();
+    match &defaults.domain {
+        Some(domain) if !user.contains('@') => format!("{user}@{domain}").parse(),
+        _ => user.parse(),
     }
 }
 
