@@ -223,6 +223,7 @@ impl LinkHandler for Host {
 
     fn down(&self, node: NodeId) {
         self.0.copies.note_link(node, false);
+        self.0.coordinator.doubt_watches();
         self.0.health.peer_down(self.now().monotonic, node);
         self.0.disk.hurry(Backlog::Failover);
         self.tell_copies(|| Input::PeerDown(node));
@@ -257,12 +258,16 @@ impl LinkHandler for Host {
                 Ok(Frame::NotRestored(database, word)) => {
                     Some((database, Work::Input(Input::NotRestored(word))))
                 }
-                Ok(Frame::Poll(database, poll)) => {
-                    self.take_poll(node, database, poll);
+                Ok(Frame::Polls(polls)) => {
+                    self.take_polls(node, polls);
                     None
                 }
-                Ok(Frame::Vote(database, vote)) => {
-                    Some((database, Work::Input(Input::Vote(node, vote))))
+                Ok(Frame::Votes(votes)) => {
+                    for (database, vote) in votes {
+                        let work = Work::Input(Input::Vote(node, vote));
+                        batches.entry(database).or_default().push(work);
+                    }
+                    None
                 }
                 Ok(Frame::Ask(id, question)) => {
                     self.sort(question, frame.len(), Asker::Peer(node, id))

@@ -41,8 +41,8 @@ pub(crate) enum Frame {
     Prefer(DatabaseId, NodeId),
     Move(DatabaseId, MoveOrder),
     NotRestored(DatabaseId, NotRestored),
-    Poll(DatabaseId, Poll),
-    Vote(DatabaseId, Vote),
+    Polls(Vec<(DatabaseId, Poll)>),
+    Votes(Vec<(DatabaseId, Vote)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,7 +105,7 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
-            Self::Replica(..) | Self::Health(_) | Self::Poll(..) | Self::Vote(..) => Lane::Log,
+            Self::Replica(..) | Self::Health(_) | Self::Polls(_) | Self::Votes(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
             Self::Ask(_, Question::Restore(_, crate::restoring::Ask::Order(..))) => Lane::Bulk,

@@ -54,12 +54,13 @@ impl Applicant {
 
     async fn hold_place(&self, coordinator: &Coordinator, roster: &Roster) -> Refusal {
         let (mut state, mut pause) = (State::Applying, RETRY_PAUSE);
-        let (mut changes, mut address) = (roster.changes(), self.address.clone());
+        let mut address = self.address.clone();
         let mut fresh_starts = coordinator.fresh_starts();
         loop {
             if !roster.is_admitted() {
                 self.show(roster, 0, *address.borrow_and_update());
             }
+            let news = roster.await_news_of(self.node);
             let wait = match self.settle(coordinator, roster, &mut state).await {
                 Ok(Some(refusal)) => return refusal,
                 Ok(None) if matches!(state, State::Admitted { .. }) => RECHECK_INTERVAL,
@@ -83,7 +84,7 @@ impl Applicant {
             pause = RETRY_PAUSE;
             tokio::select! {
                 () = sleep(wait) => {}
-                Ok(()) = changes.changed() => {}
+                () = news => {}
                 Ok(()) = fresh_starts.changed() => {}
             }
         }
@@ -133,7 +134,7 @@ impl Applicant {
                 Step::Wait => {
                     // The databases' records have probably gone with it.
                     if was_deleted {
-                        coordinator.note_deleted_keys();
+                        coordinator.note_fresh_start();
                     }
                     return Ok(None);
                 }

@@ -51,6 +51,7 @@ struct Shared {
     /// As last seen, and not the highest seen: a wiped coordinator counts from 1 again.
     recorded: watch::Sender<BTreeMap<NodeId, Credential>>,
     addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
+    times_shown: Mutex<BTreeMap<NodeId, u64>>,
     is_listed: AtomicBool,
     removed: watch::Sender<BTreeSet<NodeId>>,
     lacks_removals: watch::Sender<bool>,
@@ -148,7 +149,19 @@ impl Roster {
         drop(removed.wait_for(|it| it.contains(&node)).await);
     }
 
-    pub(super) fn changes(&self) -> watch::Receiver<BTreeMap<NodeId, Credential>> {
+    /// Ends once the node's record is shown anew after this call, or the first list is complete.
+    pub(super) fn await_news_of(&self, node: NodeId) -> impl Future<Output = ()> {
+        let state = move || {
+            (
+                self.is_listed(),
+                self.0.times_shown.lock().get(&node).copied(),
+            )
+        };
+        let (mut changes, before) = (self.changes(), state());
+        async move { drop(changes.wait_for(|_| state() != before).await) }
+    }
+
+    fn changes(&self) -> watch::Receiver<BTreeMap<NodeId, Credential>> {
         self.0.recorded.subscribe()
     }
 
@@ -169,6 +182,7 @@ impl Roster {
         let port_key = record.process.as_ref().map_or(0, |it| it.port_key);
         let credential = Credential::new(record.generation, Some(record.address), port_key);
         self.0.addresses.lock().insert(node, record.address);
+        *self.0.times_shown.lock().entry(node).or_default() += 1;
         self.0.recorded.send_modify(|recorded| {
             recorded.insert(node, credential);
         });

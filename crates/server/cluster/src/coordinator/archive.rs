@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::backend::Transaction;
 use super::client::CALL_TIMEOUT;
+use super::queue::Priority;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
 
@@ -54,7 +55,9 @@ impl Coordinator {
         let key = self.keys().other(ArchiveRecord::NAME);
         let (swap, gets) = (None, vec![key.clone()]);
         let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + CALL_TIMEOUT);
-        let (values, generation) = self.transact_checked(&transaction, deadline).await?;
+        let (values, generation) = self
+            .transact_checked(&transaction, Priority::Ordinary, deadline)
+            .await?;
         let record = values[0].as_ref().map(|it| ArchiveRecord::decode(&key, it));
         Ok((record.transpose()?, generation))
     }

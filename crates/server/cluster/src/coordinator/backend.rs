@@ -44,6 +44,16 @@ pub struct Swap {
     pub new: Bytes,
 }
 
+/// Several transactions as one. Each swap is made or not by itself, and then come all the gets.
+#[derive(Default)]
+pub struct Batch {
+    /// Of different keys.
+    pub swaps: Vec<Swap>,
+    /// Sorted.
+    pub gets: Vec<String>,
+    pub wants_progress: bool,
+}
+
 /// What each of a transaction's gets found.
 pub type Values = Vec<Option<Bytes>>;
 
@@ -96,26 +106,6 @@ impl Backend {
         }
     }
 
-    pub async fn transact(&self, transaction: &Transaction) -> Result<Values, CoordinatorError> {
-        let values = match self {
-            Self::Etcd(client) => client.transact(transaction).await?,
-            Self::BuiltIn(client) => client.transact(transaction).await?,
-        };
-        complete(values, transaction)
-    }
-
-    /// The built-in coordinator tells no progress.
-    pub async fn transact_with_progress(
-        &self,
-        transaction: &Transaction,
-    ) -> Result<(Values, Option<Progress>), CoordinatorError> {
-        let (values, progress) = match self {
-            Self::Etcd(client) => client.transact_with_progress(transaction).await?,
-            Self::BuiltIn(client) => (client.transact(transaction).await?, None),
-        };
-        Ok((complete(values, transaction)?, progress))
-    }
-
     /// Lists the keys under a prefix that ends in `/`, and then follows them without a gap.
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
         Ok(match self {
@@ -125,16 +115,16 @@ impl Backend {
     }
 
     /// After a timeout, since a connection that died silently would never report it.
-    pub fn forget_connections(&self) {
+    pub fn forget_silent_connections(&self) {
         match self {
-            Self::Etcd(client) => client.forget_connections(),
+            Self::Etcd(client) => client.forget_silent_connections(),
             Self::BuiltIn(client) => client.forget_connections(),
         }
     }
 }
 
-fn complete(values: Values, transaction: &Transaction) -> Result<Values, CoordinatorError> {
-    match values.len() == transaction.gets.len() {
+pub fn complete(values: Values, gets: &[String]) -> Result<Values, CoordinatorError> {
+    match values.len() == gets.len() {
         true => Ok(values),
         false => Err(CoordinatorError::unavailable("its answer was incomplete")),
     }
@@ -147,6 +137,14 @@ pub enum Watch {
 }
 
 impl Watch {
+    /// Ends once `next` has something to say. Until then etcd is not asked for heartbeats.
+    /// Cancelling loses nothing.
+    pub async fn await_news(&mut self) {
+        if let Self::Etcd(watch) = self {
+            watch.await_news().await;
+        }
+    }
+
     /// The next entries, or none as a heartbeat. An error means that some may have been missed.
     pub async fn next(&mut self) -> Result<Vec<Entry>, CoordinatorError> {
         match self {

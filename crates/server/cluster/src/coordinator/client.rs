@@ -1,19 +1,18 @@
 //! What a node asks of the coordinator, whichever kind it is.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
-use super::backend::{Backend, ConnectionCount, Entry, HEARTBEAT, Swap, Transaction, Values};
+use super::backend::{Backend, ConnectionCount, Swap, Transaction, Values};
 use super::health::{Access, Health};
+use super::queue::{Priority, Queue};
 use super::records::{Commits, Keys, Record};
 use super::restores::Sighting;
 use super::upkeep::Warnings;
@@ -22,9 +21,6 @@ use crate::Layout;
 
 /// For a whole call, however many round trips it takes.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
-const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const LATE_WATCH_GRACE: Duration = Duration::from_millis(500);
-const WATCH_QUEUE: usize = 256;
 
 /// A node's handle on the coordinator. It connects when first used, and again after any failure.
 /// Every call ends within 1.5 s.
@@ -32,7 +28,8 @@ const WATCH_QUEUE: usize = 256;
 pub struct Coordinator(Arc<Shared>);
 
 struct Shared {
-    backend: Backend,
+    backend: Arc<Backend>,
+    queue: Queue,
     connections: ConnectionCount,
     layout: Layout,
     keys: Keys,
@@ -40,6 +37,7 @@ struct Shared {
     warnings: Mutex<Warnings>,
     sighting: Mutex<Option<Sighting>>,
     watch_began: watch::Sender<()>,
+    watch_doubted: watch::Sender<()>,
     orders: watch::Sender<Orders>,
 }
 
@@ -47,8 +45,10 @@ impl Coordinator {
     pub fn new(address: CoordinatorAddress, layout: Layout) -> Result<Self, CoordinatorError> {
         layout.validate()?;
         let connections = ConnectionCount::default();
+        let backend = Arc::new(Backend::new(address, connections.clone())?);
         Ok(Self(Arc::new(Shared {
-            backend: Backend::new(address, connections.clone())?,
+            queue: Queue::new(backend.clone(), connections.subscribe()),
+            backend,
             connections,
             keys: Keys::new(&layout),
             layout,
@@ -56,6 +56,7 @@ impl Coordinator {
             warnings: Mutex::default(),
             sighting: Mutex::default(),
             watch_began: watch::Sender::new(()),
+            watch_doubted: watch::Sender::new(()),
             orders: watch::Sender::default(),
         })))
     }
@@ -120,6 +121,14 @@ impl Coordinator {
             CoordinatorRequest::Read => None,
             CoordinatorRequest::Swap { expected, new } => Some((expected, new)),
         };
+        let priority = match change {
+            Some((old, new))
+                if (old.epoch, old.published_epoch) != (new.epoch, new.published_epoch) =>
+            {
+                Priority::Activation
+            }
+            _ => Priority::Ordinary,
+        };
         let gets = |copies: &[NodeId]| {
             let notes = copies.iter().map(|node| keys.commits(*node));
             Vec::from_iter([key.clone()].into_iter().chain(notes))
@@ -132,7 +141,9 @@ impl Coordinator {
             gets: gets(change.map_or(&copies, |(_, new)| &new.copies)),
         };
         loop {
-            let (mut values, generation) = self.transact_checked(&transaction, deadline).await?;
+            let (mut values, generation) = self
+                .transact_checked(&transaction, priority, deadline)
+                .await?;
             let Some(stored) = &values[0] else {
                 transaction.swap = Some(swap(None, &Assignment::new(copies.clone())));
                 continue;
@@ -216,31 +227,6 @@ impl Coordinator {
         }
     }
 
-    /// Every existing record, and then each change. After any break it starts again with every
-    /// record, so they may repeat, or be older than the last. Each comes with the number of breaks
-    /// so far. Dropping the receiver ends it.
-    ///
-    /// # Panics
-    /// Outside a Tokio runtime.
-    pub fn watch(&self) -> mpsc::Receiver<(DatabaseId, Assignment, u64)> {
-        let (sender, receiver) = mpsc::channel(WATCH_QUEUE);
-        let coordinator = self.clone();
-        tokio::spawn(async move {
-            let follow = async {
-                for breaks in 0..=u64::MAX {
-                    let Err(error) = coordinator.follow(&sender, breaks).await;
-                    tracing::debug!(%error, "the watch on the coordinator broke");
-                    sleep(WATCH_AGAIN_AFTER).await;
-                }
-            };
-            tokio::select! {
-                () = sender.closed() => {}
-                () = follow => {}
-            }
-        });
-        receiver
-    }
-
     /// Changes whenever a watch starts afresh, or ends a stall. Anything may have been lost meanwhile, and a record
     /// that is gone shows in no watch.
     pub fn fresh_starts(&self) -> watch::Receiver<()> {
@@ -261,8 +247,8 @@ impl Coordinator {
         (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
 
-    /// Keys were deleted or went back, maybe under a watch that stayed up, so this counts as a fresh start too.
-    pub(crate) fn note_deleted_keys(&self) {
+    /// Also for keys that were deleted or went back, maybe under a watch that stayed up.
+    pub(crate) fn note_fresh_start(&self) {
         self.0.watch_began.send_replace(());
     }
 
@@ -284,67 +270,25 @@ impl Coordinator {
         &self.0.backend
     }
 
-    async fn follow(
-        &self,
-        sender: &mpsc::Sender<(DatabaseId, Assignment, u64)>,
-        breaks: u64,
-    ) -> Result<Infallible, CoordinatorError> {
-        let prefix = self.0.keys.databases();
-        let opening = self.0.backend.list_and_watch(&prefix);
-        let mut watch = self
-            .call(Access::Read, Instant::now() + CALL_TIMEOUT, opening)
-            .await?;
-        self.0.watch_began.send_replace(());
-        loop {
-            for Entry { key, value } in self.await_changes(watch.next()).await? {
-                let database = self.0.keys.database_of(&key);
-                let Some(database) = database.filter(|id| self.check_database(*id).is_ok()) else {
-                    continue;
-                };
-                match Assignment::decode(&key, &value) {
-                    // If the receiver is gone, this task is about to end.
-                    Ok(assignment) => drop(sender.send((database, assignment, breaks)).await),
-                    // One bad record must not hide the others.
-                    Err(error) => tracing::error!(%error),
-                }
-            }
-        }
+    /// Has the watches prove soon that they still work. Call it on any sign of trouble in the network.
+    pub fn doubt_watches(&self) {
+        self.0.watch_doubted.send_replace(());
     }
 
-    /// A break stops a lone active's rebuild. So a late watch is given up only once the coordinator
-    /// answers otherwise: it may merely have stalled, or this process may have.
-    async fn await_changes(
-        &self,
-        next: impl Future<Output = Result<Vec<Entry>, CoordinatorError>>,
-    ) -> Result<Vec<Entry>, CoordinatorError> {
-        let (mut next, mut is_late) = (pin!(next), true);
-        let first = async {
-            let changes = (&mut next).await;
-            is_late = false;
-            changes
-        };
-        let deadline = Instant::now() + HEARTBEAT + CALL_TIMEOUT;
-        let outcome = self.call(Access::Read, deadline, first).await;
-        if !is_late {
-            return outcome;
-        }
-        let (swap, gets) = (None, vec![self.0.keys.layout()]);
-        let read = Transaction { swap, gets };
-        let answers_otherwise = async {
-            while (self.transact(&read, Instant::now() + CALL_TIMEOUT).await).is_err() {
-                sleep(WATCH_AGAIN_AFTER).await;
-            }
-            self.0.watch_began.send_replace(());
-            sleep(LATE_WATCH_GRACE).await;
-        };
-        let changes = tokio::select! {
-            biased;
-            changes = next => changes?,
-            () = answers_otherwise => return outcome,
-        };
-        self.0.health.lock().note(Access::Read, None);
-        self.0.watch_began.send_replace(());
-        Ok(changes)
+    pub(super) fn doubts(&self) -> watch::Receiver<()> {
+        self.0.watch_doubted.subscribe()
+    }
+
+    pub(super) fn first_node_count(&self) -> usize {
+        self.0.layout.nodes.len()
+    }
+
+    pub(super) fn health(&self) -> &Mutex<Health> {
+        &self.0.health
+    }
+
+    pub(super) fn queue(&self) -> &Queue {
+        &self.0.queue
     }
 
     pub(super) fn sighting(&self) -> &Mutex<Option<Sighting>> {
@@ -355,7 +299,7 @@ impl Coordinator {
         &self.0.keys
     }
 
-    fn check_database(&self, database: DatabaseId) -> Result<(), CoordinatorError> {
+    pub(super) fn check_database(&self, database: DatabaseId) -> Result<(), CoordinatorError> {
         if database.0 >= self.0.layout.databases {
             return Err(CoordinatorError::UnknownDatabase(database));
         }
@@ -368,8 +312,11 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Values, CoordinatorError> {
         let access = Access::of(transaction);
-        self.call(access, deadline, self.0.backend.transact(transaction))
-            .await
+        let call = self
+            .0
+            .queue
+            .transact(transaction, Priority::Ordinary, false);
+        Ok(self.call(access, deadline, call).await?.0)
     }
 
     pub(super) async fn call<T>(
@@ -379,9 +326,12 @@ impl Coordinator {
         call: impl Future<Output = Result<T, CoordinatorError>>,
     ) -> Result<T, CoordinatorError> {
         let result = timeout_at(deadline, call).await.unwrap_or_else(|_| {
-            self.0.backend.forget_connections();
-            Err(CoordinatorError::unavailable("it did not answer in time"))
+            self.0.backend.forget_silent_connections();
+            Err(CoordinatorError::timed_out())
         });
+        if result.is_err() {
+            self.doubt_watches();
+        }
         self.0.health.lock().note(access, result.as_ref().err());
         result
     }

@@ -44,6 +44,10 @@ pub enum CoordinatorError {
 }
 
 impl CoordinatorError {
+    pub(super) fn timed_out() -> Self {
+        Self::unavailable("it did not answer in time")
+    }
+
     pub(super) fn unavailable(reason: impl ToString) -> Self {
         Self::Unavailable(reason.to_string())
     }

@@ -12,9 +12,11 @@ mod etcd;
 mod fleet;
 mod health;
 mod nodes;
+mod queue;
 pub(crate) mod records;
 mod restores;
 mod upkeep;
+mod watching;
 
 pub use archive::{ArchiveRecord, ArchivedEnd};
 pub use backend::CoordinatorAddress;

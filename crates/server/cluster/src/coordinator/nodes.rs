@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use bytes::Bytes;
 use candor_replica::NodeId;
@@ -11,10 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::backend::{Entry, HEARTBEAT, PAGE_ENTRIES, Swap, Transaction};
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
+use super::watching::WATCH_AGAIN_AFTER;
 use super::{Coordinator, CoordinatorError, Orders};
 use crate::NodeRecord;
-
-const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 /// A record with the bytes that a swap must expect.
 pub(crate) struct StoredNode {
@@ -80,8 +78,9 @@ impl Coordinator {
         let prefix = self.keys().nodes();
         let opening = timeout(CALL_TIMEOUT, self.backend().list_and_watch(&prefix));
         let mut watch = opening.await.map_err(CoordinatorError::unavailable)??;
-        let mut has_orders = false;
+        let (mut has_orders, mut doubts) = (false, self.doubts());
         loop {
+            self.rest(&mut watch, &mut doubts).await;
             let entries = timeout(HEARTBEAT + CALL_TIMEOUT, watch.next()).await;
             let entries = entries.map_err(CoordinatorError::unavailable)??;
             let is_last_page = entries.len() < PAGE_ENTRIES;

@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::backend::{Progress, Swap, Transaction, Values};
 use super::client::CALL_TIMEOUT;
 use super::health::Access;
+use super::queue::Priority;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
 
@@ -48,6 +49,7 @@ pub(super) struct Sighting {
     nonce: Option<u64>,
     revision: u64,
     asked_at: Instant,
+    connections: u64,
 }
 
 /// The key, as one transaction found it.
@@ -102,27 +104,46 @@ impl Coordinator {
 
     pub(super) fn was_just_in(&self, generation: u64) -> bool {
         let sighting = *self.sighting().lock();
-        sighting.is_some_and(|it| it.id == generation && it.asked_at.elapsed() < RECENT_FOR)
+        let connections = *self.connections_made().borrow();
+        sighting.is_some_and(|it| {
+            let is_unbroken = it.connections == connections && self.is_reachable();
+            let lifetime = if is_unbroken {
+                self.idle_interval(RECENT_FOR)
+            } else {
+                RECENT_FOR
+            };
+            it.id == generation && it.asked_at.elapsed() < lifetime
+        })
     }
 
     /// Also returns the generation in which the values were found.
     pub(super) async fn transact_checked(
         &self,
         transaction: &Transaction,
+        priority: Priority,
         deadline: Instant,
     ) -> Result<(Values, u64), CoordinatorError> {
-        let (values, found) = self.check(transaction.clone(), deadline).await?;
+        let (values, found) = self.check(transaction.clone(), priority, deadline).await?;
         Ok((values, found.id()))
     }
 
     /// Never ends. Without it, no raft index is stored.
     pub async fn keep_looking_for_restores(&self) {
-        let mut revision = None;
+        let (mut revision, mut connections) = (None, self.connections_made());
         loop {
-            if let Err(error) = self.record_raft_index(&mut revision).await {
-                tracing::debug!(%error, "cannot check the coordinator for a restore");
-            }
+            let outcome = self.record_raft_index(&mut revision).await;
             sleep(LOOK_EVERY).await;
+            match outcome {
+                // A restore ends every connection.
+                Ok(()) => {
+                    _ = timeout(
+                        self.idle_interval(LOOK_EVERY) - LOOK_EVERY,
+                        connections.changed(),
+                    )
+                    .await
+                }
+                Err(error) => tracing::debug!(%error, "cannot check the coordinator for a restore"),
+            }
         }
     }
 
@@ -160,7 +181,10 @@ impl Coordinator {
 
     async fn look(&self, deadline: Instant) -> Result<Found, CoordinatorError> {
         let (swap, gets) = (None, Vec::new());
-        Ok(self.check(Transaction { swap, gets }, deadline).await?.1)
+        Ok(self
+            .check(Transaction { swap, gets }, Priority::Ordinary, deadline)
+            .await?
+            .1)
     }
 
     /// Reads the key along with the transaction. If that shows a restore, it starts a new generation
@@ -168,13 +192,14 @@ impl Coordinator {
     async fn check(
         &self,
         mut transaction: Transaction,
+        priority: Priority,
         deadline: Instant,
     ) -> Result<(Values, Found), CoordinatorError> {
         let key = self.keys().generation();
         transaction.gets.push(key.clone());
         loop {
             let (before, asked_at) = (*self.sighting().lock(), Instant::now());
-            let call = self.backend().transact_with_progress(&transaction);
+            let call = self.queue().transact(&transaction, priority, true);
             let access = Access::of(&transaction);
             let (mut values, progress) = self.call(access, deadline, call).await?;
             let bytes = values.pop().flatten();
@@ -203,13 +228,14 @@ impl Coordinator {
             nonce: found.generation.map(|it| it.nonce),
             revision: found.progress.map_or(0, |it| it.revision),
             asked_at,
+            connections: *self.connections_made().borrow(),
         });
         if last.is_some_and(|last| last.id != found.id()) {
             tracing::warn!(
                 "the coordinator was restored. A database without a working active now waits for all \
                  of its copies"
             );
-            self.note_deleted_keys();
+            self.note_fresh_start();
         }
     }
 

@@ -54,14 +54,14 @@ impl Coordinator {
             for stray in found.iter().filter(|it| !known.contains(it)) {
                 tracing::warn!("{stray}");
             }
-            sleep(LOOK_FOR_STRAYS_EVERY).await;
+            sleep(self.idle_interval(LOOK_FOR_STRAYS_EVERY)).await;
         }
     }
 
     /// An idle cluster writes nothing, and would find etcd full only at its next failover.
     async fn keep_trying_writes(&self) {
         loop {
-            sleep(TRY_WRITING_EVERY).await;
+            sleep(self.idle_interval(TRY_WRITING_EVERY)).await;
             // The outcome goes into `write_problem`.
             drop(self.write_nothing().await);
         }

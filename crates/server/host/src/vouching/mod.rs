@@ -3,6 +3,7 @@
 
 mod enrolling;
 mod files;
+mod outbox;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -28,7 +29,8 @@ pub(crate) struct Memory {
     /// What the disk has. `None` until it has been read.
     saved: watch::Sender<Option<NodeMemory>>,
     /// The last poll of each copy, while it waits for the disk.
-    polls: Mutex<BTreeMap<(NodeId, DatabaseId), Poll>>,
+    polls: Mutex<BTreeMap<NodeId, BTreeMap<DatabaseId, Poll>>>,
+    outbox: outbox::Outbox,
     /// The memory or the set of nodes has changed.
     pub changed: Notify,
     /// Each copy holds a receiver until it has first been opened, or has failed to be.
@@ -67,44 +69,40 @@ impl Host {
             || !self.0.memory.live.lock().enrolled.is_empty()
     }
 
-    /// It is called under the copy's lock.
-    pub(crate) fn send_poll(&self, node: NodeId, database: DatabaseId, poll: Poll) {
-        if node == self.me() {
-            let host = self.clone();
-            (self.0.runtime).spawn(async move { host.take_poll(node, database, poll) });
-        } else {
-            self.send(node, Frame::Poll(database, poll));
-        }
+    pub(crate) fn take_polls(&self, asker: NodeId, mut polls: Vec<(DatabaseId, Poll)>) {
+        let memory = &self.0.memory;
+        polls.retain(|(database, _)| database.0 < self.layout().databases);
+        polls
+            .iter()
+            .for_each(|(database, poll)| memory.note(*database, &poll.seen));
+        memory.polls.lock().entry(asker).or_default().extend(polls);
+        self.answer_polls(asker, &self.voters());
     }
 
-    pub(crate) fn take_poll(&self, asker: NodeId, database: DatabaseId, poll: Poll) {
-        if database.0 < self.layout().databases {
-            let memory = &self.0.memory;
-            memory.note(database, &poll.seen);
-            memory.polls.lock().insert((asker, database), poll);
-            self.answer_polls([(asker, database)]);
+    /// Those that the disk covers by now, in one frame.
+    fn answer_polls(&self, asker: NodeId, voters: &Voters) {
+        let (memory, mut votes) = (&self.0.memory, Vec::new());
+        if let Some(waiting) = memory.polls.lock().get_mut(&asker)
+            && let Some(saved) = &*memory.saved.borrow()
+        {
+            waiting.retain(|&database, poll| {
+                let vote = saved.vote(database, poll, voters);
+                vote.map(|it| votes.push((database, it))).is_none()
+            });
         }
-    }
-
-    fn answer_polls(&self, polls: impl IntoIterator<Item = (NodeId, DatabaseId)>) {
-        let (memory, voters) = (&self.0.memory, self.voters());
-        for key @ (asker, database) in polls {
-            let mut waiting = memory.polls.lock();
-            let vote = (waiting.get(&key).zip(memory.saved.borrow().as_ref()))
-                .and_then(|(poll, saved)| saved.vote(database, poll, &voters));
-            let Some(vote) = vote else { continue };
-            waiting.remove(&key);
-            drop(waiting);
-            match asker == self.me() {
-                true => self.drive(database, [Work::Input(Input::Vote(asker, vote))]),
-                false => _ = self.send(asker, Frame::Vote(database, vote)),
+        if asker == self.me() {
+            for (database, vote) in votes {
+                self.drive(database, [Work::Input(Input::Vote(asker, vote))]);
             }
+        } else if !votes.is_empty() {
+            self.send(asker, Frame::Votes(votes));
         }
     }
 }
 
 /// One write covers all that has come meanwhile. A node whose disk hangs or fails gives no new vote.
 pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
+    tokio::spawn(outbox::keep_sending(host.clone()));
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
     };
@@ -121,8 +119,10 @@ pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
             host.tell_copies(|| Input::Voters(voters.clone()));
             told = voters;
         }
-        let waiting = Vec::from_iter(memory.polls.lock().keys().copied());
-        host.answer_polls(waiting);
+        let askers = Vec::from_iter(memory.polls.lock().keys().copied());
+        askers
+            .into_iter()
+            .for_each(|asker| host.answer_polls(asker, &told));
         let live = memory.live.lock().clone();
         if !host.uses_memory() || memory.saved.borrow().as_ref() == Some(&live) {
             memory.changed.notified().await;

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use super::wire::{Connection, Request};
 use crate::Secret;
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{ConnectionCount, Entry, Transaction, Values};
+use crate::coordinator::backend::{ConnectionCount, Entry, Transaction, Values, complete};
 
 const MAX_CONNECTIONS: usize = 32;
 
@@ -48,13 +48,16 @@ impl Client {
         let idle = self.idle.lock().pop();
         if let Some(connection) = idle {
             match self.exchange(connection, &request).await {
-                Ok(values) => return Ok(values),
+                Ok(values) => return complete(values, &transaction.gets),
                 // The server may have restarted or hung up since the connection was last used.
                 Err(_) => self.forget_connections(),
             }
         }
         let values = self.exchange(self.connect().await?, &request).await;
-        values.map_err(|error| self.unavailable(error))
+        complete(
+            values.map_err(|error| self.unavailable(error))?,
+            &transaction.gets,
+        )
     }
 
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use candor_tls::Connector;
 use tonic::Status;
 
@@ -12,7 +13,7 @@ use super::messages::{
 };
 use super::{Compaction, Watch, compaction};
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{ConnectionCount, Progress, Swap, Transaction, Values};
+use crate::coordinator::backend::{Batch, ConnectionCount, Progress, Swap, Values, complete};
 
 pub struct Client {
     endpoints: Arc<Endpoints>,
@@ -28,26 +29,20 @@ impl Client {
         Ok(Self { endpoints })
     }
 
-    pub async fn transact(&self, transaction: &Transaction) -> Result<Values, CoordinatorError> {
-        let response = self
+    /// For the progress, it then asks the member that answered how far it has come.
+    pub async fn transact(
+        &self,
+        batch: &Batch,
+    ) -> Result<(Values, Option<Progress>), CoordinatorError> {
+        let (values, progress) = self
             .endpoints
             .first_answer(Sharing::Shared, |mut connection| {
-                let request = txn_request(transaction);
-                async move { connection.txn(request).await }
-            });
-        Ok(values(response.await?))
-    }
-
-    /// The same, and then asks the member that answered how far it has come.
-    pub async fn transact_with_progress(
-        &self,
-        transaction: &Transaction,
-    ) -> Result<(Values, Option<Progress>), CoordinatorError> {
-        self.endpoints
-            .first_answer(Sharing::Shared, |mut connection| {
-                let request = txn_request(transaction);
+                let request = txn_request(batch);
                 async move {
                     let response = connection.txn(request).await?;
+                    if !batch.wants_progress {
+                        return Ok((values(response), None));
+                    }
                     let status = connection.status().await?;
                     // Behind a proxy it may be another member, and one that lags is no restore.
                     if status.header.revision < response.header.revision {
@@ -60,7 +55,8 @@ impl Client {
                     Ok((values(response), Some(progress)))
                 }
             })
-            .await
+            .await?;
+        Ok((complete(values, &batch.gets)?, progress))
     }
 
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
@@ -84,8 +80,8 @@ impl Client {
         self.endpoints.strays()
     }
 
-    pub fn forget_connections(&self) {
-        self.endpoints.forget_connections();
+    pub fn forget_silent_connections(&self) {
+        self.endpoints.forget_silent_connections();
     }
 }
 
@@ -94,20 +90,31 @@ fn values(response: TxnResponse) -> Values {
     (ranges.map(|mut range| range.kvs.pop().map(|found| found.value))).collect()
 }
 
-fn txn_request(transaction: &Transaction) -> TxnRequest {
-    let gets = transaction.gets.iter().map(|key| RequestOp {
+fn txn_request(batch: &Batch) -> TxnRequest {
+    let swaps = batch.swaps.iter().map(|swap| RequestOp {
+        txn: Some(swap_request(swap.clone())),
+        ..RequestOp::default()
+    });
+    let gets = batch.gets.iter().map(|key| RequestOp {
         range: Some(RangeRequest {
             key: key.clone().into(),
             ..RangeRequest::default()
         }),
-        put: None,
+        ..RequestOp::default()
     });
-    let Some(Swap { key, expected, new }) = transaction.swap.clone() else {
-        return TxnRequest {
-            success: gets.collect(),
-            ..TxnRequest::default()
-        };
-    };
+    // etcd's quota overlooks nested puts. This one is never made, but has a full etcd refuse the batch.
+    let declared = batch
+        .swaps
+        .first()
+        .map(|it| put(it.key.clone(), Bytes::new()));
+    TxnRequest {
+        success: swaps.chain(gets).collect(),
+        failure: Vec::from_iter(declared),
+        ..TxnRequest::default()
+    }
+}
+
+fn swap_request(Swap { key, expected, new }: Swap) -> TxnRequest {
     // An absent key has no value to compare, but it counts as created at revision zero.
     let (target, create_revision) = match expected {
         Some(_) => (COMPARE_VALUE, None),
@@ -119,16 +126,17 @@ fn txn_request(transaction: &Transaction) -> TxnRequest {
         create_revision,
         value: expected,
     };
-    let put = RequestOp {
-        range: None,
-        put: Some(PutRequest {
-            key: key.into(),
-            value: new,
-        }),
-    };
     TxnRequest {
         compare: vec![compare],
-        success: [put].into_iter().chain(gets.clone()).collect(),
-        failure: gets.collect(),
+        success: vec![put(key, new)],
+        ..TxnRequest::default()
+    }
+}
+
+fn put(key: String, value: Bytes) -> RequestOp {
+    let key = key.into();
+    RequestOp {
+        put: Some(PutRequest { key, value }),
+        ..RequestOp::default()
     }
 }

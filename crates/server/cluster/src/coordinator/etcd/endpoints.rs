@@ -291,10 +291,10 @@ impl Endpoints {
         strays
     }
 
-    pub fn forget_connections(&self) {
+    pub fn forget_silent_connections(&self) {
         for url in &self.urls {
             for server in url.servers.lock().iter() {
-                *server.connection.lock() = None;
+                server.connection.lock().take_if(|it| it.is_silent());
             }
         }
     }

@@ -83,6 +83,8 @@ pub struct RequestOp {
     pub range: Option<RangeRequest>,
     #[prost(message, optional, tag = "2")]
     pub put: Option<PutRequest>,
+    #[prost(message, optional, tag = "4")]
+    pub txn: Option<TxnRequest>,
 }
 
 #[derive(Clone, Message)]

@@ -5,12 +5,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use candor_tls::{Connector, TlsStream};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::sync::{OnceCell, mpsc};
+use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
@@ -29,6 +32,9 @@ use crate::coordinator::records::ROOT;
 const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
 const RANGE_PATH: &str = "/etcdserverpb.KV/Range";
 
+const PROBE_AFTER: Duration = Duration::from_millis(400);
+const SILENCE_LIMIT: Duration = Duration::from_secs(1);
+
 /// One TCP connection. It is never made again, since another server may have taken the address.
 #[derive(Clone)]
 pub struct Connection {
@@ -36,6 +42,8 @@ pub struct Connection {
     /// How often tonic has asked for a socket. It gets only the first.
     dials: Arc<AtomicU32>,
     identity: Arc<OnceCell<Identity>>,
+    /// When the first call since the last answer began.
+    unanswered_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Connection {
@@ -63,11 +71,17 @@ impl Connection {
             grpc: Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),
             dials,
             identity: Arc::default(),
+            unanswered_since: Arc::default(),
         }
     }
 
     pub fn has_ended(&self) -> bool {
         self.dials.load(Ordering::Relaxed) > 1
+    }
+
+    /// A member that is merely slow has answered the probe that follows a late call.
+    pub fn is_silent(&self) -> bool {
+        (self.unanswered_since.lock()).is_some_and(|since| since.elapsed() >= SILENCE_LIMIT)
     }
 
     /// Asks only the first time.
@@ -141,7 +155,18 @@ impl Connection {
         path: &'static str,
         message: Sent,
     ) -> Result<Received, Status> {
-        self.send(path, needing_leader(message)).await
+        let mut prober = self.clone();
+        // This takes neither the leader nor the disk.
+        let probe = async {
+            sleep(PROBE_AFTER).await;
+            let request = Request::new(StatusRequest {});
+            drop(prober.send::<_, StatusResponse>(STATUS_PATH, request).await);
+            std::future::pending().await
+        };
+        tokio::select! {
+            answer = self.send(path, needing_leader(message)) => answer,
+            never = probe => never,
+        }
     }
 
     async fn send<Sent: Message + 'static, Received: Message + Default + 'static>(
@@ -149,10 +174,17 @@ impl Connection {
         path: &'static str,
         request: Request<Sent>,
     ) -> Result<Received, Status> {
+        self.unanswered_since
+            .lock()
+            .get_or_insert_with(Instant::now);
         self.ready().await?;
         let path = path.parse().expect("a valid path");
-        let response = self.grpc.unary(request, path, ProstCodec::default());
-        Ok(response.await?.into_inner())
+        let response = self
+            .grpc
+            .unary(request, path, ProstCodec::default())
+            .await?;
+        *self.unanswered_since.lock() = None;
+        Ok(response.into_inner())
     }
 
     async fn ready(&mut self) -> Result<(), Status> {

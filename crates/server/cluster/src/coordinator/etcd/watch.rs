@@ -30,6 +30,8 @@ pub struct Watch {
     /// The part of the list that is still to be read.
     unlisted: Option<RangeRequest>,
     revision: i64,
+    /// What `await_news` has taken from the stream.
+    arrived: Option<Result<Option<WatchResponse>, Status>>,
 }
 
 impl Watch {
@@ -66,7 +68,14 @@ impl Watch {
             }),
             prefix,
             revision,
+            arrived: None,
         })
+    }
+
+    pub async fn await_news(&mut self) {
+        if self.unlisted.is_none() && self.arrived.is_none() {
+            self.arrived = Some(self.responses.message().await);
+        }
     }
 
     pub async fn next(&mut self) -> Result<Vec<Entry>, CoordinatorError> {
@@ -97,7 +106,8 @@ impl Watch {
     }
 
     async fn follow(&mut self) -> Result<Vec<KeyValue>, Status> {
-        if let Ok(response) = timeout(HEARTBEAT, self.responses.message()).await {
+        _ = timeout(HEARTBEAT, self.await_news()).await;
+        if let Some(response) = self.arrived.take() {
             let response = unbroken(response?)?;
             self.revision = self.revision.max(response.header.revision);
             return Ok(response.events.into_iter().map(|event| event.kv).collect());
