@@ -229,6 +229,11 @@ impl LinkHandler for Host {
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);
+        if self.0.links.may_doze() {
+            for &peer in self.nodes().iter() {
+                self.send(peer, Frame::Missing(node));
+            }
+        }
     }
 
     fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
@@ -284,6 +289,10 @@ impl LinkHandler for Host {
                 }
                 Ok(Frame::Health(message)) => {
                     self.hear_of_health(node, message);
+                    None
+                }
+                Ok(Frame::Missing(missing)) => {
+                    self.send(missing, Frame::Missing(missing));
                     None
                 }
                 Ok(Frame::ResponsesLost) => {

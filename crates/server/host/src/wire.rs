@@ -43,6 +43,8 @@ pub(crate) enum Frame {
     NotRestored(DatabaseId, NotRestored),
     Polls(Vec<(DatabaseId, Poll)>),
     Votes(Vec<(DatabaseId, Vote)>),
+    /// The sender has lost its link to that node. Passing this on to it wakes the link, if that dozes.
+    Missing(NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,7 +107,11 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
-            Self::Replica(..) | Self::Health(_) | Self::Polls(_) | Self::Votes(_) => Lane::Log,
+            Self::Replica(..)
+            | Self::Missing(_)
+            | Self::Health(_)
+            | Self::Polls(_)
+            | Self::Votes(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
             Self::Ask(_, Question::Restore(_, crate::restoring::Ask::Order(..))) => Lane::Bulk,
@@ -117,7 +123,11 @@ impl Frame {
     pub fn is_harmless(&self) -> bool {
         matches!(
             self,
-            Self::Respond(..) | Self::ResponsesLost | Self::Word(..) | Self::Health(_)
+            Self::Respond(..)
+                | Self::Missing(_)
+                | Self::ResponsesLost
+                | Self::Word(..)
+                | Self::Health(_)
         )
     }
 

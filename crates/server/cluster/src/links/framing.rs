@@ -1,5 +1,5 @@
 //! Frames on a byte stream: a little-endian `u32` length, then that many bytes.
-//! The length `u32::MAX`, with nothing after it, is a heartbeat.
+//! The length `u32::MAX`, with nothing after it, is a heartbeat. One less says that the sender dozes.
 
 use std::io::{self, IoSlice};
 
@@ -9,6 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
 const HEADER_BYTES: usize = 4;
 const HEARTBEAT: u32 = u32::MAX;
+const DOZING: u32 = u32::MAX - 1;
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
 const BUSY_BUFFER_BYTES: usize = 128 << 10;
 
@@ -46,6 +47,8 @@ pub struct FrameReader<R> {
     buffer_bytes: usize,
     /// What the unfinished frame in `buffer` still lacks.
     missing_bytes: usize,
+    /// By the last thing that it said.
+    pub sender_dozes: bool,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -55,6 +58,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             buffer: BytesMut::new(),
             buffer_bytes: IDLE_BUFFER_BYTES,
             missing_bytes: 0,
+            sender_dozes: false,
         }
     }
 
@@ -73,6 +77,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 self.split_frames(frames)
             }
         }
+    }
+
+    pub fn is_within_frame(&self) -> bool {
+        self.missing_bytes > 0
     }
 
     /// Makes room for the whole of an unfinished frame, so that its start moves once at most.
@@ -98,7 +106,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.missing_bytes = 0;
         while let Some(&header) = self.buffer.first_chunk() {
             let length = u32::from_le_bytes(header);
-            if length == HEARTBEAT {
+            self.sender_dozes = length == DOZING;
+            if length == HEARTBEAT || length == DOZING {
                 self.buffer.advance(HEADER_BYTES);
                 if self.buffer.is_empty() && self.buffer_bytes > IDLE_BUFFER_BYTES {
                     // The sender has gone idle.
@@ -150,7 +159,11 @@ pub async fn write_frames(
     stream.flush().await
 }
 
-pub async fn write_heartbeat(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-    stream.write_all(&HEARTBEAT.to_le_bytes()).await?;
+pub async fn write_heartbeat(
+    stream: &mut (impl AsyncWrite + Unpin),
+    dozes: bool,
+) -> io::Result<()> {
+    let word = if dozes { DOZING } else { HEARTBEAT };
+    stream.write_all(&word.to_le_bytes()).await?;
     stream.flush().await
 }

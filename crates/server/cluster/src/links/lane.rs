@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::dozing::{DOZE_AFTER, Traffic};
 use super::framing::{FrameReader, write_frames, write_heartbeat};
 use super::queue::FrameReceiver;
 
@@ -54,15 +55,20 @@ const MAX_LOOKS: usize = 5;
 pub async fn read_lane(
     stream: impl AsyncRead + Unpin,
     lane: Lane,
+    traffic: &Traffic,
     deliver: impl Fn(&mut Vec<Bytes>),
 ) -> io::Result<()> {
     let mut reader = FrameReader::new(stream);
     let mut frames = Vec::new();
     loop {
-        match unless_silent(lane.silence_limit(), reader.read(&mut frames)).await {
+        let excuse = reader.sender_dozes.then_some(traffic);
+        match unless_silent(lane.silence_limit(), excuse, reader.read(&mut frames)).await {
             // Part of a TLS record: a sign of life like any other.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             read => read?,
+        }
+        if !frames.is_empty() || reader.is_within_frame() {
+            traffic.note_received();
         }
         if frames.is_empty() {
             frames.shrink_to(16);
@@ -75,9 +81,16 @@ pub async fn read_lane(
 
 async fn unless_silent(
     limit: Duration,
+    excuse: Option<&Traffic>,
     read: impl Future<Output = io::Result<()>>,
 ) -> io::Result<()> {
     let mut read = std::pin::pin!(read);
+    if let Some(traffic) = excuse {
+        tokio::select! {
+            result = &mut read => return result,
+            () = traffic.excuse_silence() => {}
+        }
+    }
     let mut wait = limit;
     for look in 0..MAX_LOOKS {
         let started = Instant::now();
@@ -103,16 +116,36 @@ pub async fn write_lane(
     mut stream: impl AsyncWrite + Unpin,
     lane: Lane,
     mut queue: FrameReceiver,
+    traffic: &Traffic,
 ) -> io::Result<()> {
+    let (mut count, mut quiet_since, mut dozes) = (traffic.count(), Instant::now(), false);
     loop {
-        match timeout(lane.heartbeat_interval(), queue.next_batch()).await {
-            Ok(Some(_)) => {
-                // They may have frames too, which then share this write.
-                after_ready_tasks().await;
-                write_frames(&mut stream, queue.longer_batch()).await?;
+        let heartbeat_is_due = async {
+            match dozes {
+                true => traffic.doze(count).await,
+                false => sleep(lane.heartbeat_interval()).await,
             }
-            Ok(None) => return Ok(()),
-            Err(_idle) => write_heartbeat(&mut stream).await?,
+        };
+        let has_frames = tokio::select! {
+            biased;
+            batch = queue.next_batch() => match batch {
+                Some(_) => true,
+                None => return Ok(()),
+            },
+            () = heartbeat_is_due => false,
+        };
+        if has_frames {
+            traffic.note_sent();
+            dozes = false;
+            // They may have frames too, which then share this write.
+            after_ready_tasks().await;
+            write_frames(&mut stream, queue.longer_batch()).await?;
+        } else {
+            if std::mem::replace(&mut count, traffic.count()) != count {
+                quiet_since = Instant::now();
+            }
+            dozes = traffic.may_doze && quiet_since.elapsed() >= DOZE_AFTER;
+            write_heartbeat(&mut stream, dozes).await?;
         }
     }
 }

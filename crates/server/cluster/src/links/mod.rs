@@ -5,6 +5,7 @@
 
 mod accept;
 pub(crate) mod credentials;
+mod dozing;
 pub(crate) mod framing;
 pub(crate) mod handshake;
 pub(crate) mod keyring;
@@ -83,6 +84,7 @@ pub struct Links {
     /// Entries are never taken out. The roster shuts out a node that was removed.
     peers: Arc<RwLock<BTreeMap<NodeId, Arc<Peer>>>>,
     inboxes: accept::Inboxes,
+    may_doze: bool,
 }
 
 struct Peer {
@@ -118,6 +120,7 @@ impl Peer {
 
 impl Links {
     pub fn new(settings: LinkSettings) -> Links {
+        let may_doze = settings.peers.len() >= dozing::MIN_PEERS_TO_DOZE;
         let others = settings
             .peers
             .into_iter()
@@ -127,6 +130,7 @@ impl Links {
         Links {
             peers: Arc::new(RwLock::new(peers.collect())),
             inboxes: Arc::default(),
+            may_doze,
             roster: settings.roster,
             tls: settings.tls,
             identity: Arc::new(Identity {
@@ -168,6 +172,7 @@ impl Links {
             peer,
             handler,
             was_added,
+            may_doze: self.may_doze,
             is_carrying: false.into(),
         };
         tokio::spawn(task.run(arrivals));
@@ -210,6 +215,11 @@ impl Links {
     pub fn packets(&self, node: NodeId) -> Option<PacketCounts> {
         let sockets = self.peers.read().get(&node)?.sockets.lock().upgrade()?;
         Some(losses::count_packets(&sockets).unwrap_or_default())
+    }
+
+    /// If so, a dead peer may go unnoticed for half a minute, unless it is sent a frame.
+    pub fn may_doze(&self) -> bool {
+        self.peers.read().len() >= dozing::MIN_PEERS_TO_DOZE
     }
 
     pub fn keyring(&self) -> &Keyring {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::accept::{Arrival, in_time};
 use super::credentials::Terms;
+use super::dozing::Traffic;
 use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use super::lane::{read_lane, write_lane};
 use super::queue::frame_queue;
@@ -48,6 +49,7 @@ pub struct PeerTask {
     pub handler: Arc<dyn LinkHandler>,
     /// The config does not list the peer.
     pub was_added: bool,
+    pub may_doze: bool,
     /// From `up` until after `down`.
     pub is_carrying: AtomicBool,
 }
@@ -210,7 +212,7 @@ impl PeerTask {
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 
-        let mut tasks = JoinSet::new();
+        let (mut tasks, traffic) = (JoinSet::new(), Arc::new(Traffic::new(self.may_doze)));
         let lanes = Lane::ALL
             .into_iter()
             .zip(streams.lanes)
@@ -219,8 +221,9 @@ impl PeerTask {
             let (reader, writer) = stream.split();
             let handler = self.handler.clone();
             let deliver = move |frames: &mut _| handler.frames(node, lane, frames);
-            tasks.spawn(async move { (lane, read_lane(reader, lane, deliver).await) });
-            tasks.spawn(async move { (lane, write_lane(writer, lane, queue).await) });
+            let (read, written) = (traffic.clone(), traffic.clone());
+            tasks.spawn(async move { (lane, read_lane(reader, lane, &read, deliver).await) });
+            tasks.spawn(async move { (lane, write_lane(writer, lane, queue, &written).await) });
         }
         let (reason, replacement) = tokio::select! {
             Some(ended) = tasks.join_next() => match ended {

@@ -196,7 +196,7 @@ async fn frames_survive_any_split_of_the_stream() {
         let (mut writer, reader) = duplex(pipe_bytes);
         let write = async {
             for frames in sent.chunks(3) {
-                write_heartbeat(&mut writer).await.unwrap();
+                write_heartbeat(&mut writer, false).await.unwrap();
                 let halves = |frame: &Bytes| Parts {
                     first: frame.slice(..frame.len() / 2),
                     rest: vec![frame.slice(frame.len() / 2..)],
@@ -237,9 +237,12 @@ async fn a_stalled_reader_looks_at_its_socket_before_blaming_the_peer() {
     let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (stream, _) = listener.accept().await.unwrap();
     let (heard, mut hearing) = tokio::sync::mpsc::unbounded_channel();
-    tokio::spawn(read_lane(stream, Lane::Log, move |_| {
-        heard.send(()).unwrap()
-    }));
+    tokio::spawn(read_lane(
+        stream,
+        Lane::Log,
+        Box::leak(Box::default()),
+        move |_| heard.send(()).unwrap(),
+    ));
     tokio::time::sleep(Duration::from_millis(50)).await;
 
     // Stall past the limit, and let the reader's timer fire before its frame is noticed.
