@@ -47,7 +47,7 @@ impl Coordinator {
         let connections = ConnectionCount::default();
         let backend = Arc::new(Backend::new(address, connections.clone())?);
         Ok(Self(Arc::new(Shared {
-            queue: Queue::new(backend.clone(), connections.subscribe()),
+            queue: Queue::new(backend.clone(), connections.subscribe(), layout.nodes.len()),
             backend,
             connections,
             keys: Keys::new(&layout),

@@ -119,7 +119,7 @@ impl Coordinator {
         let members = &orders.borrow().members;
         let nodes =
             (self.first_node_count() + members.added.len()).saturating_sub(members.removed.len());
-        in_a_small_cluster * (nodes / NODES_AT_FULL_RATE).clamp(1, MAX_SLOWDOWN) as u32
+        in_a_small_cluster * slowdown(nodes)
     }
 
     /// Puts a watch's next heartbeat off, while nothing suggests that it is needed.
@@ -133,4 +133,9 @@ impl Coordinator {
             }
         }
     }
+}
+
+/// One in a small cluster.
+pub(super) fn slowdown(nodes: usize) -> u32 {
+    (nodes / NODES_AT_FULL_RATE).clamp(1, MAX_SLOWDOWN) as u32
 }
