@@ -26,3 +26,17 @@ The epochs below that are more than the shifts that are left for them, so rising
 
 An account that began beyond the clocks for an id only 24 to 54 days ahead gets a lower, though different, value too, if it is undone and added again
 (`a_new_timeline_raises_the_uid_validity_of_an_undone_account_that_was_a_month_ahead`). The new epoch is above that id, and nothing is left of the account. Found by the developer, by reading.
+
+## Stamping the old accounts
+
+No rule by id and epoch could help, but a record can. Raising a database to level 3 now walks its directory, and gives each account of level 1 the shift that it
+shows in the present timeline (`account/stamping.rs`). No value changes, and each later timeline lifts it like any other account's. That also covers a deletion that is undone.
+Tests: `a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added_at_level_1`, `an_account_of_level_1_whose_deletion_is_undone_is_above_the_one_that_followed_it`.
+
+Starting all new timelines above 3,489,660,928 would need no record. It was not built: the epochs that are left would last about 22 years.
+
+What remains is where the new timeline undoes the only record, or there never was one. The value is then different, so apps fetch again, but may be lower:
+
+- A restore or forcing to before `upgrade finish`. After a forcing since the finish, that now holds for any account of level 1.
+- A migration with a far-ahead UIDVALIDITY is undone.
+- A folder is renamed onto a name that 509fc70 renamed away.

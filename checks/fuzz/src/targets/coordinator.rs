@@ -39,6 +39,7 @@ fn round_trip<R: Record + PartialEq + Debug>(input: &[u8]) -> Option<R> {
 pub fn seeds() -> Vec<Vec<u8>> {
     let layout = Layout {
         cluster_id: [1; 16],
+        added: Default::default(),
         secret_fingerprint: [2; 16],
         racks: Default::default(),
         nodes: NODES.into(),

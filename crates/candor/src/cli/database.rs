@@ -15,6 +15,8 @@ const FORCED_AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Add databases, and move accounts into them while mail flows
+    Grow(super::grow::Arguments),
     /// Move one of a database's copies to another node, while mail flows
     Move(super::moves::Arguments),
     /// Bring a waiting database online without the copies that it waits for. Mail may be lost
@@ -65,6 +67,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let (mut databases, all, request) = match self {
+            Self::Grow(arguments) => return arguments.run(client).await,
             Self::Move(arguments) => return arguments.run(client).await,
             Self::PutBack(arguments) => return arguments.run(client).await,
             Self::ConfirmAccounts { databases, .. } => {

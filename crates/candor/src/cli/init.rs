@@ -22,6 +22,8 @@ pub const SIEVE_PORT: u16 = 4190;
 pub const OPERATOR_TOKEN_FILE: &str = "admin.token";
 const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
+/// At 16 MB each, that is 200 GB.
+const MAILBOXES_PER_DATABASE: u32 = 12_500;
 const EXAMPLE: &str = "Example:\n  \
     candor init mail1 mail2 mail3 --lmtp-networks 10.0.1.0/24 \\\n    \
     --etcd https://etcd1:2379 --etcd-ca /etc/etcd/ca.pem";
@@ -47,9 +49,13 @@ pub struct Options {
     // gain in speed was measured. See journal/who-may-speak-for-a-node.md.
     #[arg(long)]
     allow_cleartext_etcd: bool,
-    /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
+    /// How many databases to spread the accounts over. `candor database grow` adds more [default: 4 a host]
     #[arg(long)]
     databases: Option<u32>,
+    /// How many mailboxes to expect. It chooses the number of databases
+    #[arg(long, value_name = "N", conflicts_with = "databases")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=800_000_000))]
+    mailboxes: Option<u32>,
     /// Node N keeps its mail in this folder's `nodeN`
     #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
     data_dir: PathBuf,
@@ -105,11 +111,17 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     if archive.as_ref().is_some_and(|it| it.unencrypted) {
         bail!("--archive needs --archive-key. Put that file at the same path on every host");
     }
+    let needed = options
+        .mailboxes
+        .unwrap_or(0)
+        .div_ceil(MAILBOXES_PER_DATABASE);
+    let databases =
+        (options.databases).unwrap_or(needed.max((hosts.len() * DATABASES_PER_HOST) as u32));
     let mut cluster = Cluster {
         keys: Keys::generate(),
         token_hashes: Default::default(),
         link_keys: Default::default(),
-        databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
+        databases,
         log_mib: LOG_MIB,
         first_racks: number_racks(racks),
         fleet: options.fleet,
@@ -189,8 +201,20 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         ca.key.display(),
         token.display()
     ));
-    if archive.is_some() {
-        say("Nothing is archived until you run:\n    candor archive begin --config FILE");
+    say(format_args!(
+        "\nThe cluster starts with {}, which suit up to {} mailboxes of 16 MB.\n\
+         --mailboxes chooses another size, and `candor database grow` adds databases later.",
+        super::words::count(cluster.databases.into(), "database"),
+        u64::from(cluster.databases) * u64::from(MAILBOXES_PER_DATABASE)
+    ));
+    match archive {
+        Some(_) => {
+            say("Nothing is archived until you run:\n    candor archive begin --config FILE")
+        }
+        None => say(
+            "There is no archive. Mail that is deleted by mistake, or whose three copies are all \
+                     lost,\ncannot be brought back. To add one, see --archive and docs/operating/archive.md.",
+        ),
     }
     plan.map_or(Ok(()), |it| super::restore_plan::save(&it, &options.out))
 }

@@ -60,7 +60,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let dir = &options.dir;
     let at = options.at.unwrap_or(UnixMs::LATEST);
     let history = options.source.open(&options.from, at).await?;
-    let databases = history.description().databases;
+    let databases = history.database_count().await?;
     if let Some(id) = options.database.iter().find(|&&id| id >= databases) {
         bail!("there is no database {id}");
     }
@@ -126,6 +126,12 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             candor_cluster::Build::this().level,
         )?;
     }
+    let at = options.at.unwrap_or(UnixMs::LATEST);
+    let growth =
+        super::restored_growth::plan(history, &layout, at, options.accept_data_loss).await?;
+    for node in layout.nodes.iter().filter(|_| !growth.members.is_empty()) {
+        DataFolder::save_members(&dir.join(format!("node{node}/data")), &growth.members)?;
+    }
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
     let mut level = 0;
@@ -141,7 +147,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             log_bytes: layout.log_bytes,
             ..Config::new(database, secret.identity(&layout, database))
         };
-        if !is_wanted(&database) {
+        if !is_wanted(&database) || growth.empty.contains(&database) {
             history.leave_empty(config, &disks).await?;
             continue;
         }

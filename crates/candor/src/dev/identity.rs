@@ -48,6 +48,7 @@ impl Identity {
     pub fn layout(&self) -> Layout {
         Layout {
             cluster_id: self.keys.cluster_id,
+            added: Default::default(),
             secret_fingerprint: StorageSecret(self.keys.storage_secret).fingerprint(),
             nodes: (1..=self.nodes.into()).map(NodeId).collect(),
             databases: self.databases,

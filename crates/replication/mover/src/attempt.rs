@@ -33,6 +33,12 @@ impl<D: Databases> Mover<D> {
             Party::of(wanted.from, reports),
             Party::of(wanted.to, reports),
         );
+        // Otherwise a restore could lack the first mail that a new database takes, and not know it.
+        if (reports[target.id.0 as usize].table.iter())
+            .all(|it| it.runs.iter().all(|run| !run.1.is_own()))
+        {
+            self.secure(target.id).await?;
+        }
         let mut counts = BTreeMap::<u16, usize>::new();
         for address in self
             .addresses(source.id, Urgency::Background, &[wanted.slots])

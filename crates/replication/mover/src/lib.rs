@@ -51,7 +51,7 @@ pub enum MoveError {
     OddAnswer(DatabaseId),
     #[error("an account of database {0} is in the middle of a long change")]
     LongChange(DatabaseId),
-    #[error("the old places of database {0}'s accounts are kept, since {1}")]
+    #[error("database {0} is not complete on its three copies and in any archive: {1}")]
     NotSecure(DatabaseId, String),
     #[error("the databases' slots keep changing")]
     Restless,

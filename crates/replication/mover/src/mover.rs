@@ -215,9 +215,12 @@ impl<D: Databases> Mover<D> {
         outcome
     }
 
+    pub(crate) async fn secure(&self, database: DatabaseId) -> Result<()> {
+        (self.0.secure(database).await).map_err(|why| MoveError::NotSecure(database, why))
+    }
+
     async fn forget(&self, owner: Party, orders: &[(Party, SlotOrder)]) -> Result<()> {
-        let secured = self.0.secure(owner.id).await;
-        secured.map_err(|why| MoveError::NotSecure(owner.id, why))?;
+        self.secure(owner.id).await?;
         // Otherwise what is secure may lack the accounts.
         if self.report(owner.id).await?.timeline != owner.timeline {
             return Err(MoveError::Refused(owner.id, Refusal::StaleHandover));

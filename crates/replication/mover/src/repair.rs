@@ -84,7 +84,12 @@ fn plan(reports: &[SlotReport]) -> Vec<Repair> {
             if state.number() >= number && was_set_back(id) {
                 lessons.push(Repair::Order(id, SlotOrder::Overrule(slots, handover)));
             } else if state.is_own() {
-                lessons.push(Repair::Order(id, SlotOrder::Learn(slots, handover)));
+                let lesson = SlotOrder::Learn {
+                    slots,
+                    handover,
+                    was_set_back: was_set_back(id),
+                };
+                lessons.push(Repair::Order(id, lesson));
             }
         }
         let is_served = states

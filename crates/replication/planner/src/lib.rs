@@ -4,13 +4,16 @@
 //! carries out each move, and drops the old copy only once the new one is verified.
 
 mod actives;
+mod added;
 mod first;
 mod fleet;
 mod plan;
 mod rebalance;
 mod refusals;
+mod swaps;
 mod tally;
 
+pub use added::place_new;
 pub use first::{ROUNDS, first_placement, first_placement_in_rounds};
 pub use fleet::{COPIES, Database, Fleet, Health, Node, Policy, RackId};
 pub use plan::{ABSENT_TARGET_TIMEOUT, Obstacle, Plan, PlannedMove, Reason, plan};

@@ -226,6 +226,18 @@ impl<'a> Planner<'a> {
         self.receiving.get(&node).copied().unwrap_or(0) < self.policy.moves_per_node
     }
 
+    /// For two moves, each of a database to a node, that must begin together or not at all.
+    pub fn may_begin_both(&self, moves: [(usize, usize); 2]) -> bool {
+        let senders = moves.map(|(number, _)| self.tally.fleet.databases[number].active);
+        let each_sends = 1 + u32::from(senders[0] == senders[1]);
+        let may_send = |it| {
+            self.sending.get(it).copied().unwrap_or(0) + each_sends <= self.policy.moves_per_node
+        };
+        self.in_motion + 2 <= self.policy.moves_in_fleet
+            && senders.iter().all(may_send)
+            && (moves.iter()).all(|&(_, to)| self.may_receive(self.tally.node(to).id))
+    }
+
     pub fn add(&mut self, number: usize, from: usize, to: usize, reason: Reason) {
         self.tally.shift(number, from, to);
         let database = &self.tally.fleet.databases[number];

@@ -1,4 +1,4 @@
-//! Evens out the copies, and then the actives. It waits while a node with copies is down.
+//! Evens out the copies, their bytes, and then the actives. It waits while a node with copies is down.
 
 use std::cmp::Reverse;
 
@@ -18,6 +18,7 @@ pub(crate) fn plan(planner: &mut Planner) {
     let mut has_moved: Vec<_> = (fleet.databases.iter().map(|it| it.moving.is_some())).collect();
     let mut open: Vec<_> = (0..fleet.nodes.len()).collect();
     open.retain(|&node| fleet.nodes[node].takes_copies());
+    let takers = open.clone();
     while fleet.is_rebalancing
         && !planner.is_fleet_busy()
         && let Some(&to) = open.iter().min_by_key(|&&it| planner.tally.copies[it])
@@ -29,6 +30,10 @@ pub(crate) fn plan(planner: &mut Planner) {
             }
             None => open.retain(|&node| node != to),
         }
+    }
+    // While copies move, what a node has says little of what it will have.
+    if fleet.is_rebalancing && planner.in_motion == 0 {
+        crate::swaps::plan(planner, takers, &mut has_moved);
     }
     if planner.in_motion == 0 {
         even_out_actives(planner);

@@ -18,10 +18,11 @@ pub(crate) struct Tally<'a> {
     /// By database. `None` if it names an unknown node.
     pub placed: Vec<Option<Placed>>,
     pub copies: Vec<u32>,
-    actives: Vec<u32>,
+    pub bytes: Vec<u64>,
+    pub actives: Vec<u32>,
     /// Copies that are on their way to each node, or planned to be.
     arriving: Vec<u32>,
-    room_bytes: Vec<u64>,
+    pub room_bytes: Vec<u64>,
     partners: Vec<u32>,
     /// How many databases each pair of nodes shares, as a square.
     shared: Vec<u32>,
@@ -69,6 +70,7 @@ impl<'a> Tally<'a> {
             index: fleet.nodes.iter().map(|it| it.id).zip(0..).collect(),
             placed: vec![None; fleet.databases.len()],
             copies: vec![0; nodes],
+            bytes: vec![0; nodes],
             actives: vec![0; nodes],
             arriving: vec![0; nodes],
             room_bytes: fleet.nodes.iter().map(room).collect(),
@@ -87,6 +89,9 @@ impl<'a> Tally<'a> {
             let preferred = (tally.index_of(database.preferred)).filter(|it| copies.contains(it));
             let preferred = preferred.unwrap_or(a);
             tally.placed[number] = Some(Placed { copies, preferred });
+            copies
+                .iter()
+                .for_each(|&it| tally.bytes[it] += database.bytes);
             tally.count(Placed { copies, preferred }, 1);
             if let Some((from, to)) = database.moving
                 && let (Some(from), Some(to)) = (tally.index_of(from), tally.index_of(to))
@@ -115,10 +120,12 @@ impl<'a> Tally<'a> {
         self.placed[database] = Some(before.moved(from, to));
         self.arriving[to] += 1;
         let bytes = self.fleet.databases[database].bytes;
+        self.bytes[from] -= bytes;
+        self.bytes[to] += bytes;
         self.room_bytes[to] = self.room_bytes[to].saturating_sub(bytes);
     }
 
-    fn count(&mut self, placed: Placed, change: i32) {
+    pub fn count(&mut self, placed: Placed, change: i32) {
         let add = |count: &mut u32| *count = count.strict_add_signed(change);
         add(&mut self.actives[placed.preferred]);
         add(self.copysets.entry(placed.copyset()).or_default());
@@ -135,13 +142,17 @@ impl<'a> Tally<'a> {
         }
     }
 
-    fn shared(&self, one: usize, other: usize) -> u32 {
+    pub fn shared(&self, one: usize, other: usize) -> u32 {
         self.shared[one * self.copies.len() + other]
     }
 
     /// Whether `node`'s rack has one of the copies, besides that on `leaving`.
     pub fn shares_rack(&self, placed: &Placed, leaving: usize, node: usize) -> bool {
         (placed.others(leaving)).any(|other| self.node(other).rack == self.node(node).rack)
+    }
+
+    pub fn has_most_partners(&self, node: usize) -> bool {
+        self.partners[node] >= MAX_PARTNERS
     }
 
     pub fn has_room(&self, database: usize, node: usize) -> bool {

@@ -143,7 +143,7 @@ pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value
         .map(|id| async move { flush_one(host, id).await.map(drop) });
     let () = (flushes.buffer_unordered(DATABASES_AT_ONCE).try_collect()).await?;
     Ok(Json(
-        serde_json::json!({ "databases": host.layout().databases }),
+        serde_json::json!({ "databases": host.layout().database_count() }),
     ))
 }
 
@@ -157,7 +157,7 @@ pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<Lsn, 
 }
 
 /// All that was saved before the call lies before this.
-async fn saved_through(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
+pub(super) async fn saved_through(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
     let deadline = Instant::now() + UPLOADER_TIMEOUT;
     loop {
         // A call that is answered proves that the active still is one, and has all that was saved.

@@ -67,6 +67,8 @@ pub enum ApiError {
     CannotForce(String),
     #[error("the upgrade cannot finish: {0}. Nothing was changed")]
     CannotFinishUpgrade(String),
+    #[error("the cluster cannot grow: {0}. No database was added")]
+    CannotGrow(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
     ForceUnfinished(DatabaseId),
     #[error(
@@ -108,6 +110,7 @@ impl IntoResponse for ApiError {
             | Self::Misplaced(_)
             | Self::CannotForce(_)
             | Self::CannotFinishUpgrade(_)
+            | Self::CannotGrow(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
                 StatusCode::SERVICE_UNAVAILABLE

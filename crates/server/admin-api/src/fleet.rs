@@ -71,6 +71,10 @@ pub(super) fn routes() -> Router<std::sync::Arc<Admin>> {
     let (start, stop) = (|it| rebalance(it, true), |it| rebalance(it, false));
     Router::new()
         .route("/v1/fleet", get(show))
+        .route(
+            "/v1/growth",
+            get(crate::growth::show).post(crate::growth::order),
+        )
         .route("/v1/rebalance", post(start).delete(stop))
         .route("/v1/nodes", post(members::add))
         .route("/v1/nodes/{id}", delete(members::remove))

@@ -10,6 +10,7 @@ mod error;
 pub mod faults;
 pub mod fleet;
 pub mod force;
+pub mod growth;
 pub mod health;
 pub mod import;
 pub mod incidents;
@@ -133,7 +134,7 @@ impl Admin {
     }
 
     fn database(&self, id: u32) -> Result<DatabaseId, ApiError> {
-        match id < self.host().layout().databases {
+        match id < self.host().layout().database_count() {
             true => Ok(DatabaseId(id)),
             false => Err(ApiError::NoSuchDatabase(id)),
         }

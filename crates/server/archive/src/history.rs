@@ -230,6 +230,17 @@ impl History {
         Ok(damaged)
     }
 
+    /// With those that were added to the cluster, as far as any of them has archived anything.
+    pub async fn database_count(&self) -> Result<u32> {
+        let folders = self
+            .bucket()
+            .list(&self.description().name())
+            .await?
+            .folders;
+        let numbers = (folders.iter()).filter_map(|it| it.strip_prefix("db")?.parse::<u16>().ok());
+        Ok((numbers.map(|it| u32::from(it) + 1)).fold(self.description().databases, u32::max))
+    }
+
     /// Newest first.
     pub async fn timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
         timelines(self.bucket(), &self.description().name(), database).await

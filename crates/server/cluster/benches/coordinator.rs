@@ -28,6 +28,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let layout = Layout {
         cluster_id: [0; 16],
+        added: Default::default(),
         secret_fingerprint: [2; 16],
         racks: Default::default(),
         nodes: (1..=3).map(NodeId).collect(),

@@ -1,19 +1,21 @@
 //! What never changes about a cluster, and all that follows from it.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use candor_disk::DatabaseId;
 use candor_planner::COPIES;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::FirstRacks;
+use crate::{AddedDatabase, AddedDatabases, FirstRacks};
 
 const SLOTS: u32 = 1 << 16;
 const MIB: u64 = 1 << 20;
 const MIN_LOG_BYTES: u64 = 32 * MIB;
 
-/// What never changes about a cluster. Every node's config file has it.
+/// What never changes about a cluster. Every node's config file has it. Only `added` is learned
+/// while a node runs, and is no part of what is stored or compared.
 ///
 /// The other methods expect a layout that has passed [`Layout::validate`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +28,10 @@ pub struct Layout {
     pub nodes: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "FirstRacks::is_empty")]
     pub racks: FirstRacks,
+    /// How many it was made with. [`Self::database_count`] tells how many it has.
     pub databases: u32,
+    #[serde(skip)]
+    pub added: AddedDatabases,
     /// The size of each copy's log.
     pub log_bytes: u64,
 }
@@ -118,14 +123,33 @@ impl Layout {
         with_bound_mark(id)
     }
 
-    /// Each database has one range of slots, and the ranges differ in length by one at most.
+    /// Until slots move, each first database has one range of them, and the ranges differ in length by one at most.
     pub fn database_of(&self, slot: u16) -> DatabaseId {
         DatabaseId((u64::from(slot) * u64::from(self.databases) / u64::from(SLOTS)) as u32)
+    }
+
+    /// The inverse of [`Self::database_of`]. `None` for a database that was added.
+    pub fn first_slots(&self, database: DatabaseId) -> Option<RangeInclusive<u16>> {
+        let start = |id: u32| (u64::from(id) * u64::from(SLOTS)).div_ceil(self.databases.into());
+        (database.0 < self.databases)
+            .then(|| start(database.0) as u16..=(start(database.0 + 1) - 1) as u16)
+    }
+
+    /// Whether a restore wrote the database's first copies.
+    pub fn is_restored(&self, database: DatabaseId) -> bool {
+        (self.find_added(database)).map_or_else(|| self.is_id_bound(), |it| it.is_restored)
+    }
+
+    fn find_added(&self, database: DatabaseId) -> Option<AddedDatabase> {
+        self.added.get(database.0.checked_sub(self.databases)?)
     }
 
     /// The three nodes that hold the database until a copy moves, in order of preference for being
     /// active.
     pub fn copies(&self, database: DatabaseId) -> Vec<NodeId> {
+        if let Some(added) = self.find_added(database) {
+            return added.copies.to_vec();
+        }
         if self.racks.is_empty() {
             return self.copies_without_racks(database);
         }
@@ -149,7 +173,11 @@ impl Layout {
             .to_vec()
     }
 
+    pub fn database_count(&self) -> u32 {
+        SLOTS.min(self.databases.saturating_add(self.added.count()))
+    }
+
     pub fn database_ids(&self) -> impl Iterator<Item = DatabaseId> + use<> {
-        (0..self.databases).map(DatabaseId)
+        (0..self.database_count()).map(DatabaseId)
     }
 }

@@ -1,5 +1,6 @@
 //! Links between nodes, and the coordinator.
 
+mod added_databases;
 mod admission;
 mod coordinator;
 mod crowd;
@@ -10,6 +11,7 @@ mod links;
 mod membership;
 mod storage_secret;
 
+pub use added_databases::{AddedDatabase, AddedDatabases};
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{ArchiveRecord, ArchivedEnd};
 pub use coordinator::{

@@ -1,4 +1,4 @@
-//! How the set of nodes has changed since the cluster was made.
+//! How the sets of nodes and databases have changed since the cluster was made.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +26,9 @@ pub struct Membership {
     /// How often each node's drain has begun or ended. So it is odd while the node drains.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_changes: BTreeMap<NodeId, u64>,
+    /// Their numbers follow those of the layout.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub added_databases: Vec<crate::AddedDatabase>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -47,12 +50,17 @@ impl Membership {
     pub fn merge(&mut self, other: &Self) -> bool {
         let size = |it: &Self| {
             let credentials = it.token_hashes.len() + it.reissued.len() + it.link_keys.len();
-            it.added.len() + it.removed.len() + credentials
+            it.added.len() + it.removed.len() + it.added_databases.len() + credentials
         };
         let before = size(self);
         for (&node, member) in &other.added {
             self.added.entry(node).or_insert_with(|| member.clone());
         }
+        let new = other
+            .added_databases
+            .iter()
+            .skip(self.added_databases.len());
+        self.added_databases.extend(new);
         self.removed.extend(&other.removed);
         self.token_hashes.extend(other.token_hashes.iter().cloned());
         self.reissued.extend(other.reissued.iter().cloned());
@@ -67,6 +75,9 @@ impl Membership {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.added.is_empty() && self.removed.is_empty() && self.drain_changes.is_empty()
+        self.added.is_empty()
+            && self.added_databases.is_empty()
+            && self.removed.is_empty()
+            && self.drain_changes.is_empty()
     }
 }

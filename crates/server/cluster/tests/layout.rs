@@ -7,6 +7,7 @@ use candor_replica::NodeId;
 fn layout(nodes: u32, databases: u32) -> Layout {
     Layout {
         cluster_id: [7; 16],
+        added: Default::default(),
         secret_fingerprint: [2; 16],
         racks: Default::default(),
         nodes: (1..=nodes).map(NodeId).collect(),

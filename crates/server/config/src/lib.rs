@@ -174,6 +174,7 @@ impl Cluster {
 
     pub fn layout(&self) -> Layout {
         Layout {
+            added: Default::default(),
             cluster_id: self.keys.cluster_id,
             secret_fingerprint: self.storage_secret().fingerprint(),
             nodes: (self.members.keys().copied())

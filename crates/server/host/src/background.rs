@@ -16,7 +16,7 @@ pub(crate) async fn watch_assignments(host: Host) {
         let (version, watched) = (assignment.version, Watched::new(breaks, &assignment));
         host.0.memory.note(database, &Seen::of(&assignment));
         let is_host = assignment.hosts().any(|node| node == host.me());
-        if let Some(route) = host.0.routes.get(database.0 as usize) {
+        if let Some(route) = host.find_route(database) {
             route.update(|route| route.assigned(assignment));
         }
         if is_host {

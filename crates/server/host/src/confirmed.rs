@@ -47,7 +47,7 @@ impl Host {
     }
 
     pub(crate) fn tell_confirmed(&self, database: DatabaseId) -> Response {
-        let route = self.0.routes.get(database.0 as usize);
+        let route = self.find_route(database);
         route.map_or(Response::Nothing, |it| {
             Response::Confirmed(it.read(|it| it.confirmed()))
         })

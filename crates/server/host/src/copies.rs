@@ -5,16 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use candor_cluster::Layout;
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use parking_lot::Mutex;
 
 use crate::copy::HostedCopy;
+use crate::per_database::PerDatabase;
 
+#[derive(Default)]
 pub(crate) struct Copies {
-    /// One for each database of the cluster, by number, so that finding one takes no lock.
-    slots: Vec<Slot>,
+    slots: PerDatabase<Slot>,
     /// A copy that starts to run has missed the news of these links.
     peers_up: Mutex<BTreeSet<NodeId>>,
     last_link_made: Mutex<Option<Instant>>,
@@ -33,16 +33,8 @@ impl Slot {
 }
 
 impl Copies {
-    pub fn new(layout: &Layout) -> Self {
-        Self {
-            slots: layout.database_ids().map(|_| Slot::default()).collect(),
-            peers_up: Mutex::default(),
-            last_link_made: Mutex::default(),
-        }
-    }
-
     pub fn get(&self, database: &DatabaseId) -> Option<&Arc<HostedCopy>> {
-        self.slots.get(database.0 as usize)?.running()
+        self.slots.get(*database)?.running()
     }
 
     pub fn contains_key(&self, database: &DatabaseId) -> bool {
@@ -50,7 +42,7 @@ impl Copies {
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Arc<HostedCopy>> {
-        self.slots.iter().filter_map(Slot::running)
+        self.slots.values().filter_map(Slot::running)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&DatabaseId, &Arc<HostedCopy>)> {
@@ -63,7 +55,7 @@ impl Copies {
 
     /// The database's copy, which does not run yet. Only the first caller gets it.
     pub fn create(&self, database: DatabaseId) -> Option<Arc<HostedCopy>> {
-        let (slot, mut is_new) = (self.slots.get(database.0 as usize)?, false);
+        let (slot, mut is_new) = (self.slots.get_or_init(database, Slot::default), false);
         let copy = slot.copy.get_or_init(|| {
             is_new = true;
             HostedCopy::new(database)
@@ -72,14 +64,17 @@ impl Copies {
     }
 
     pub fn note_reassigned(&self, database: DatabaseId) {
-        if let Some(copy) = (self.slots.get(database.0 as usize)).and_then(|slot| slot.copy.get()) {
+        if let Some(copy) = (self.slots.get(database)).and_then(|slot| slot.copy.get()) {
             copy.reassigned.notify_one();
         }
     }
 
     /// The copy must be closed.
     pub fn set_running(&self, copy: &HostedCopy, is_running: bool) {
-        let (peers_up, slot) = (self.peers_up.lock(), &self.slots[copy.id.0 as usize]);
+        let (peers_up, slot) = (
+            self.peers_up.lock(),
+            self.slots.get_or_init(copy.id, Slot::default),
+        );
         if slot.is_running.load(Ordering::Acquire) != is_running {
             copy.set_peers_up(peers_up.clone());
             slot.is_running.store(is_running, Ordering::Release);

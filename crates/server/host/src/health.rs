@@ -66,7 +66,7 @@ impl Host {
     /// Only asks. [`Self::assignment`] shows whether it happened. The database moves there once
     /// that copy has been well for a while.
     pub fn prefer(&self, database: DatabaseId, node: NodeId) {
-        let route = self.0.routes.get(database.0 as usize);
+        let route = self.find_route(database);
         match route.map(|route| route.read(Route::active)) {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Prefer(node))]);

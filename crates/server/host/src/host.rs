@@ -25,7 +25,6 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
-use crate::Caller;
 use crate::admission::SharedAdmission;
 use crate::clock::{self, Clocks};
 use crate::copies::Copies;
@@ -37,7 +36,7 @@ use crate::peers::OpenQuestions;
 use crate::placements::Placements;
 use crate::push::Debts;
 use crate::restoring::{RestoreSource, Restoring};
-use crate::router::SharedRoute;
+use crate::router::{AlwaysWaiting, SharedRoute};
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
 use crate::{background, forcing, health, members, moving, push, space, vouching};
@@ -129,8 +128,10 @@ pub(crate) struct Shared {
     pub copies: Copies,
     pub placements: Placements,
     pub memory: vouching::Memory,
-    /// One for each database of the cluster, by number.
-    pub routes: Vec<SharedRoute>,
+    pub routes: crate::per_database::PerDatabase<SharedRoute>,
+    /// Random, and part of each call's id.
+    run: u64,
+    pub slots: crate::slots::SlotHints,
     pub questions: OpenQuestions,
     pub keeper: OnceLock<crate::Keeper>,
     pub debts: Debts,
@@ -169,7 +170,7 @@ impl Host {
             started: Instant::now(),
             identify_folder: settings.identify_folder,
             runtime: Handle::current(),
-            disk: DiskQueue::start(disk, layout.databases as usize, settings.tidy_up)?,
+            disk: DiskQueue::start(disk, settings.tidy_up)?,
             cache: PageCache::new(settings.cache_bytes),
             health: pacer.health(),
             pacer,
@@ -195,13 +196,12 @@ impl Host {
             }),
             coordinator,
             roster: settings.roster,
-            copies: Copies::new(&layout),
+            copies: Copies::default(),
             memory: Default::default(),
             placements: Placements::new(&settings.data_folder),
-            routes: layout
-                .database_ids()
-                .map(|id| SharedRoute::new(Route::new(me, run, layout.copies(id))))
-                .collect(),
+            routes: Default::default(),
+            run,
+            slots: Default::default(),
             questions: OpenQuestions::new(&nodes),
             nodes: RwLock::new(nodes),
             keeper: OnceLock::new(),
@@ -214,11 +214,11 @@ impl Host {
         host.0.level.learn(settings.level);
         host.0.pacer.set(settings.repair);
         crate::incidents::keep_spell(&host, &settings.data_folder);
-        for id in host.layout().database_ids() {
-            if host.layout().copies(id).contains(&me) {
-                host.attend(id, true);
-            }
-        }
+        let databases = host.attend_databases_from(0);
+        tokio::spawn(crate::slots::attend_added_databases(
+            host.clone(),
+            databases,
+        ));
         host.0.links.start(peer_listener, Arc::new(host.clone()));
         tokio::spawn(vouching::keep_saving(host.clone(), settings.data_folder));
         tokio::spawn(crate::level::keep(host.clone()));
@@ -272,30 +272,19 @@ impl Host {
         node == self.me() || self.0.links.is_up(node)
     }
 
-    pub fn database_of(&self, address: &Address) -> DatabaseId {
-        self.layout().database_of(address.slot().0)
-    }
-
     /// The coordinator's record, as last seen.
     pub fn assignment(&self, database: DatabaseId) -> Option<Assignment> {
-        let route = self.0.routes.get(database.0 as usize)?;
+        let route = self.find_route(database)?;
         route.read(|route| route.assignment().cloned())
     }
 
     pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
-        self.call_database(self.database_of(&request.account), request, false)
-            .await
-    }
-
-    /// Like [`Self::call`], but each sending goes only if the caller still waits.
-    pub async fn call_for(&self, request: Request, caller: impl Caller) -> Result<Reply, Refusal> {
-        let database = self.database_of(&request.account);
-        self.drive_call(database, request, false, caller).await
+        self.call_for(request, AlwaysWaiting).await
     }
 
     /// The calls that this node has made for its clients and its operator since it started.
     pub fn calls(&self) -> u64 {
-        self.0.routes.iter().map(SharedRoute::calls).sum()
+        self.0.routes.values().map(SharedRoute::calls).sum()
     }
 
     /// The database's next few accounts. None means the end.
@@ -317,16 +306,28 @@ impl Host {
         database: DatabaseId,
         operation: Operation,
     ) -> Result<Answer, Refusal> {
-        if database.0 >= self.layout().databases {
-            return Err(Refusal::Invalid(format!("there is no database {database}")));
-        }
         let request = Request {
-            account: "anyone@invalid".parse().expect("a sound address"),
+            account: Address::anyone(),
             incarnation: None,
             operation,
             watch: None,
         };
-        Ok(self.call_database(database, request, false).await?.answer)
+        self.ask_only(database, request).await
+    }
+
+    /// Whether or not the account is in that database.
+    pub async fn ask_only(
+        &self,
+        database: DatabaseId,
+        request: Request,
+    ) -> Result<Answer, Refusal> {
+        if database.0 >= self.layout().database_count() {
+            return Err(Refusal::Invalid(format!("there is no database {database}")));
+        }
+        Ok(self
+            .drive_call(database, &request, false, &mut AlwaysWaiting)
+            .await?
+            .answer)
     }
 
     pub async fn report(&self, node: NodeId) -> Option<NodeReport> {
@@ -369,7 +370,7 @@ impl Host {
 
     /// Only asks. The status shows whether it happened.
     pub fn switchover(&self, database: DatabaseId, to: NodeId) {
-        let route = self.0.routes.get(database.0 as usize);
+        let route = self.find_route(database);
         match route.map(|route| route.read(Route::active)) {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Switchover { to })]);
@@ -419,7 +420,19 @@ impl Host {
     }
 
     pub(crate) fn route(&self, database: DatabaseId) -> &SharedRoute {
-        &self.0.routes[database.0 as usize]
+        self.find_route(database).expect("the database is known")
+    }
+
+    pub(crate) fn find_route(&self, database: DatabaseId) -> Option<&SharedRoute> {
+        let make = || {
+            SharedRoute::new(Route::new(
+                self.me(),
+                self.0.run,
+                self.layout().copies(database),
+            ))
+        };
+        (database.0 < self.layout().database_count())
+            .then(|| self.0.routes.get_or_init(database, make))
     }
 
     pub(crate) fn now(&self) -> Clock {

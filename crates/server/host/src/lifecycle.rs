@@ -53,7 +53,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 // An operator can put an entry back at any time.
                 replica.set_has_set_aside(true);
-                replica.set_restored(host.layout().is_id_bound());
+                replica.set_restored(host.layout().is_restored(copy.id));
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 if let Some(forcing) = replica.unremembered_forcing() {
                     host.0.memory.note(copy.id, &forcing);
@@ -64,6 +64,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 replica.handle(host.now().monotonic, Input::Voters(host.voters()));
                 let database = Database::new(replica)
                     .with_shares(host.0.shares.clone())
+                    .with_growth(host.0.slots.has_grown.clone())
                     .with_cluster_level(host.0.level.value.clone());
                 copy.open(&host, database);
                 // They may have changed while it had no way to hear of that.

@@ -128,7 +128,9 @@ impl Host {
     /// From now on the node looks after its copy of this database, whether or not it has one.
     /// A copy that `is_expected` is reported from the start, before the disk has been looked at.
     pub(crate) fn attend(&self, database: DatabaseId, is_expected: bool) {
-        if let Some(copy) = self.0.copies.create(database) {
+        if database.0 < self.layout().database_count()
+            && let Some(copy) = self.0.copies.create(database)
+        {
             self.0.copies.set_running(&copy, is_expected);
             tokio::spawn(lifecycle::keep_running(self.clone(), copy.clone()));
             tokio::spawn(lifecycle::ring_alarms(self.clone(), copy));

@@ -31,7 +31,7 @@ pub trait Caller: Send {
 }
 
 /// For a caller that gives up only by dropping its call.
-struct AlwaysWaiting;
+pub(crate) struct AlwaysWaiting;
 
 impl Caller for AlwaysWaiting {
     async fn still_waits(&mut self, _: Duration) -> bool {
@@ -104,27 +104,18 @@ impl Host {
         self.0.copies.surely_awake()
     }
 
-    pub(crate) fn call_database(
-        &self,
-        database: DatabaseId,
-        request: Request,
-        wants_hint: bool,
-    ) -> impl Future<Output = Result<Reply, Refusal>> {
-        self.drive_call(database, request, wants_hint, AlwaysWaiting)
-    }
-
     pub(crate) async fn drive_call(
         &self,
         database: DatabaseId,
-        request: Request,
+        request: &Request,
         wants_hint: bool,
-        mut caller: impl Caller,
+        caller: &mut impl Caller,
     ) -> Result<Reply, Refusal> {
         let route = self.route(database);
         route.calls.fetch_add(1, Ordering::Relaxed);
         let mut active_changed = route.active_changed.subscribe();
         let (mut started, mut probe_allowance) = (Instant::now(), MAX_PROBING);
-        let (call, mut step) = route.update(|route| route.begin(Duration::ZERO, &request));
+        let (call, mut step) = route.update(|route| route.begin(Duration::ZERO, request));
         let mut pending = AbandonOnDrop {
             route,
             call,
@@ -141,9 +132,7 @@ impl Host {
                     }
                     let probed = asked.elapsed().min(probe_allowance);
                     (started, probe_allowance) = (started + probed, probe_allowance - probed);
-                    sending.set(Some(
-                        self.send_call(database, way, id, &request, wants_hint),
-                    ));
+                    sending.set(Some(self.send_call(database, way, id, request, wants_hint)));
                 }
                 Step::Wait => {}
                 Step::Done(result) => {

@@ -20,12 +20,19 @@ const PUT_BACK_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct DeletedFiles {
     pub disk: Arc<FileDisk>,
-    pub databases: Vec<DatabaseId>,
+    pub databases: ListDatabases,
 }
 
+/// A cluster can be given more.
+type ListDatabases = Arc<dyn Fn() -> Vec<DatabaseId> + Send + Sync>;
+
 impl DeletedFiles {
+    pub fn databases_of(layout: candor_cluster::Layout) -> ListDatabases {
+        Arc::new(move || layout.database_ids().collect())
+    }
+
     fn affected(&self) -> impl Iterator<Item = DatabaseId> {
-        (self.databases.iter().copied()).filter(|&it| self.disk.misses_files(it))
+        ((self.databases)().into_iter()).filter(|&it| self.disk.misses_files(it))
     }
 
     /// Never returns. A checkpoint misses a deleted file, and the copy gets it back as it opens again.
@@ -64,7 +71,8 @@ impl DeletedFiles {
 
     async fn find(&self, is_wanted: fn(&FileDisk, DatabaseId) -> bool) -> Vec<DatabaseId> {
         let Self { disk, databases } = self.clone();
-        let look = move || Vec::from_iter(databases.into_iter().filter(|&it| is_wanted(&disk, it)));
+        let look =
+            move || Vec::from_iter(databases().into_iter().filter(|&it| is_wanted(&disk, it)));
         tokio::task::spawn_blocking(look).await.unwrap_or_default()
     }
 
@@ -107,7 +115,7 @@ mod tests {
         let (database, kind) = (DatabaseId(0), FileKind::Log);
         let files = DeletedFiles {
             disk: FileDisk::open(folder.path()).unwrap().into(),
-            databases: vec![database],
+            databases: Arc::new(move || vec![database]),
         };
         let (log, data) = (FileId { database, kind }, Buffer::zeroed(BLOCK_BYTES));
         let data = [Arc::new(data)];

@@ -100,15 +100,20 @@ async fn serve(
     let scrubbed = mounts.clone();
     let settings = config.clone();
     let restore = tokio::task::spawn_blocking(move || restore_source(&settings)).await??;
-    let settings = config.clone();
-    let disk = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
-    let databases = config.cluster.layout().database_ids().collect();
-    let files = (shutdown.files).get_or_init(|| DeletedFiles { disk, databases });
+    // Its clones learn together of databases that are added.
+    let (layout, path) = (config.cluster.layout(), folder.path.clone());
+    let members = tokio::task::spawn_blocking(move || DataFolder::load_members(&path)).await?;
+    layout.added.learn(&members.added_databases);
+    let settings = (config.clone(), layout.clone());
+    let disk = tokio::task::spawn_blocking(move || open_disk(&settings.0, &settings.1)).await??;
+    let files = (shutdown.files).get_or_init(|| DeletedFiles {
+        disk,
+        databases: DeletedFiles::databases_of(layout.clone()),
+    });
     let (disk, injector) = add_injector(&config, files.disk.clone());
     let peer_listener = bind(config.listen.peer, "peers").await?;
     let doors = Doors::bind(&config, open_files).await?;
 
-    let layout = config.cluster.layout();
     let address = config.cluster.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
     let roster = Roster::before_reading_removals();
@@ -119,13 +124,12 @@ async fn serve(
     let early = async {
         layout::check(&coordinator, folder.knows_layout).await?;
         // The folder lacks those that were removed while this node was away.
-        let removed = coordinator
-            .orders()
-            .await
-            .unwrap_or_default()
-            .members
-            .removed;
-        removed.into_iter().for_each(|it| roster.note_removal(it));
+        let members = coordinator.orders().await.unwrap_or_default().members;
+        layout.added.learn(&members.added_databases);
+        members
+            .removed
+            .into_iter()
+            .for_each(|it| roster.note_removal(it));
         tokio::select! {
             refusal = &mut refusal => bail!(refusal),
             () = roster.await_admission() => Ok(()),
@@ -212,11 +216,10 @@ fn restore_source(config: &Config) -> anyhow::Result<Option<RestoreSource>> {
     }))
 }
 
-fn open_disk(config: &Config) -> anyhow::Result<Arc<FileDisk>> {
+fn open_disk(config: &Config, layout: &candor_cluster::Layout) -> anyhow::Result<Arc<FileDisk>> {
     let folder = &config.data_dir;
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
-    let layout = config.cluster.layout();
     if !config.allow_unconfirmed_reads {
         read_path::require_confirmed(folder, layout.database_ids())?;
     }

@@ -117,7 +117,12 @@ pub enum SlotOrder {
     /// Ends the attempt's closure or inflow, if there is one.
     Cancel(AttemptId),
     /// Tells of a handover that the database has forgotten.
-    Learn(SlotRange, Handover),
+    Learn {
+        slots: SlotRange,
+        handover: Handover,
+        /// As its sender saw it. A database that has been settled since may have newer mail.
+        was_set_back: bool,
+    },
     /// Replaces a handover that was never committed, and that a forcing has brought to life.
     Overrule(SlotRange, Handover),
     /// Its numbers have been compared with everybody's.
@@ -330,12 +335,21 @@ impl SlotOrder {
                 // Otherwise it is the only sign of a release that may have been forgotten.
                 (table.closure).take_if(|it| it.attempt == attempt && it.skips == now.skips);
             }
-            Self::Learn(slots, handover) => table.edit(slots, |it| {
+            Self::Learn {
+                was_set_back: true, ..
+            }
+            | Self::Overrule(..)
+                if table.settled_in == Some(now.timeline) =>
+            {
+                return Err(StaleOrder);
+            }
+            Self::Learn {
+                slots, handover, ..
+            } => table.edit(slots, |it| {
                 if it.number() < Some(handover.number) {
                     it.handover = Some(handover);
                 }
             }),
-            Self::Overrule(..) if table.settled_in == Some(now.timeline) => return Err(StaleOrder),
             Self::Overrule(slots, handover) => table.edit(slots, |it| {
                 (it.handover, it.held) =
                     (Some(handover), it.held.filter(|&it| it < handover.number));

@@ -52,6 +52,7 @@ pub(crate) fn take(
             table::save(pages, &known)
         }
         HandoverStep::Purge(addresses) => {
+            let known = known.filter(|it| it.is_settled(timeline, now.skips));
             let known = known.ok_or(StaleOrder)?;
             for address in bounded(addresses)? {
                 let slot = address.slot();

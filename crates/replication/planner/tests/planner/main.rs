@@ -1,3 +1,4 @@
+mod growth;
 mod properties;
 mod scenarios;
 mod world;

@@ -50,6 +50,7 @@ impl Overseer {
         membership.link_keys = link_keys
             .filter(|it| cluster.added.contains(&it.0))
             .collect();
+        crate::growth::duties::start(&host, &coordinator);
         let overseer = Self(Arc::new(Shared {
             host,
             coordinator,

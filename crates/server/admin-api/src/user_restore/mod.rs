@@ -8,7 +8,7 @@
 mod fenced;
 mod hidden;
 mod outbox;
-mod reader;
+pub(crate) mod reader;
 pub mod set_aside;
 #[cfg(test)]
 mod tests;
@@ -88,10 +88,8 @@ async fn restore(
 ) -> Result<UserRestored, ApiError> {
     let _turn = ONE_AT_A_TIME.lock().await;
     let (host, mut done) = (admin.host(), UserRestored::default());
-    let (history, database) = (
-        host.archive().ok_or(ApiError::NoArchive)?.0,
-        host.database_of(&user),
-    );
+    let history = host.archive().ok_or(ApiError::NoArchive)?.0;
+    let database = crate::growth::archived::database_at(host, history, &user, at).await?;
     // The last seconds are not there yet. An older time needs no flush, so its failure can be borne.
     let flushed = super::archive::flush_one(host, database).await;
     let snapshot = match history

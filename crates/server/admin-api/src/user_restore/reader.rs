@@ -17,7 +17,7 @@ const MAX_LISTING_ROUNDS: usize = 64;
 const UNFINISHED: &str = "at that time the account was in the middle of a long change, such as a large \
     EXPUNGE. Nothing was changed. Give a time before that began";
 
-pub(super) enum Reader<'a> {
+pub(crate) enum Reader<'a> {
     Now(&'a Host, &'a Address),
     Then(Box<(Snapshot, Offline)>, &'a Address),
     SetAside(&'a mut OpenCopy, &'a Address),
@@ -26,7 +26,7 @@ pub(super) enum Reader<'a> {
 }
 
 #[derive(Clone)]
-pub(super) struct Message {
+pub(crate) struct Message {
     pub folder: FolderId,
     pub uid: Uid,
     /// If present, the message has no folder or UID.
@@ -37,12 +37,12 @@ pub(super) struct Message {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Unfiled {
+pub(crate) enum Unfiled {
     Outbox(SendingId),
     Hidden(HiddenId),
 }
 
-pub(super) struct Inventory {
+pub(crate) struct Inventory {
     pub names: Vec<ListedName>,
     pub folders: Vec<Folder>,
     pub messages: Messages,
@@ -51,7 +51,7 @@ pub(super) struct Inventory {
 /// By folder and UID.
 type Messages = BTreeMap<(u32, Uid), Message>;
 
-pub(super) fn unexpected() -> ApiError {
+pub(crate) fn unexpected() -> ApiError {
     ApiError::Archive("a database gave an answer that makes no sense".to_owned())
 }
 

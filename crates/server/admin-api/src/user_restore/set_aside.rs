@@ -107,7 +107,11 @@ pub(crate) async fn run(
     let _turn = ONE_AT_A_TIME.lock().await;
     let mut copy = OpenCopy::new(admin.host(), database, &order.copy).await?;
     let addresses = match &order.user {
-        Some(user) if admin.host().database_of(user) != database => {
+        // In a cluster that has grown, it may have moved since.
+        Some(user)
+            if admin.host().layout().added.count() == 0
+                && admin.host().database_of(user) != database =>
+        {
             let its = admin.host().database_of(user);
             return Err(ApiError::BadRequest(format!(
                 "{user} belongs to database {its}"
@@ -260,7 +264,7 @@ fn last_shared_uids(old: &Inventory, present: &Inventory) -> BTreeMap<u32, Uid> 
 }
 
 /// Reads a set-aside copy, on whichever node it lies.
-pub(super) struct OpenCopy {
+pub(crate) struct OpenCopy {
     host: Host,
     database: DatabaseId,
     copy: SetAsideCopy,

@@ -81,7 +81,11 @@ impl Evidence {
 
 impl History {
     pub(crate) async fn compare_with(&self, later: &Self, began: When) -> Result<Served> {
-        let databases = stream::iter((0..self.description().databases).map(DatabaseId));
+        let count = self
+            .database_count()
+            .await?
+            .max(later.database_count().await?);
+        let databases = stream::iter((0..count).map(DatabaseId));
         let evidence = databases.map(|it| self.evidence(later, it, began.stated));
         let add = async |all: Evidence, one| Ok(all.and(one));
         let all = (evidence.buffered(REQUESTS_IN_FLIGHT)).try_fold(Evidence::default(), add);
@@ -116,6 +120,8 @@ impl History {
                 || later.as_ref().is_none_or(|it| it.epoch == Epoch(0)),
             ..Evidence::default()
         };
+        // A restore to a time before a database was added has left nothing out.
+        evidence.is_left_out &= database.0 < self.description().databases;
         if let Some(older) = older {
             evidence.older_has_more = older.may_have_changes_from(fork).await?;
             evidence.older_last = older.last_changed().await?;

@@ -244,6 +244,7 @@ impl Coordinator {
     }
 
     pub(super) fn note_orders(&self, orders: Orders) {
+        self.0.layout.added.learn(&orders.members.added_databases);
         (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
 
@@ -299,8 +300,15 @@ impl Coordinator {
         &self.0.keys
     }
 
+    /// A new database's record can come before the watch on the orders tells of that database.
+    pub(super) async fn learn_added_databases(&self) -> Result<(), CoordinatorError> {
+        let members = self.orders().await?.members;
+        self.0.layout.added.learn(&members.added_databases);
+        Ok(())
+    }
+
     pub(super) fn check_database(&self, database: DatabaseId) -> Result<(), CoordinatorError> {
-        if database.0 >= self.0.layout.databases {
+        if database.0 >= self.0.layout.database_count() {
             return Err(CoordinatorError::UnknownDatabase(database));
         }
         Ok(())

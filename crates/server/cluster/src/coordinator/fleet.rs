@@ -24,6 +24,12 @@ pub struct Orders {
     pub evening_actives: bool,
     pub members: Membership,
     pub levels: Levels,
+    /// Slots are to move until so many databases each have their share. It ends by itself.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub growing_to: Option<u32>,
+    /// Why the last try at that ended early.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub growth_problem: Option<String>,
 }
 
 impl Orders {

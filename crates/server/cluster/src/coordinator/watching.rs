@@ -64,6 +64,9 @@ impl Coordinator {
             self.rest(&mut watch, &mut doubts).await;
             for Entry { key, value } in self.await_changes(watch.next()).await? {
                 let database = self.keys().database_of(&key);
+                if database.is_some_and(|id| self.check_database(id).is_err()) {
+                    self.learn_added_databases().await?;
+                }
                 let Some(database) = database.filter(|id| self.check_database(*id).is_ok()) else {
                     continue;
                 };

@@ -22,6 +22,7 @@ pub type Watch = mpsc::Receiver<(DatabaseId, Assignment, u64)>;
 pub fn layout() -> Layout {
     Layout {
         cluster_id: [1; 16],
+        added: Default::default(),
         secret_fingerprint: [2; 16],
         racks: Default::default(),
         nodes: (1..=4).map(NodeId).collect(),

@@ -8,6 +8,7 @@ const BUILD: u64 = 3;
 fn layout() -> Layout {
     Layout {
         cluster_id: [7; 16],
+        added: Default::default(),
         secret_fingerprint: [1; 16],
         racks: Default::default(),
         nodes: [1, 2, 3].map(NodeId).into(),

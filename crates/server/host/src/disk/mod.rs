@@ -39,8 +39,8 @@ pub(crate) struct DiskQueue {
 }
 
 impl DiskQueue {
-    pub fn start(disk: Arc<dyn Disk>, copies: usize, tidy_up: fn()) -> io::Result<Arc<Self>> {
-        let pool = Arc::new(Pool::new(disk.clone(), copies, tidy_up));
+    pub fn start(disk: Arc<dyn Disk>, tidy_up: fn()) -> io::Result<Arc<Self>> {
+        let pool = Arc::new(Pool::new(disk.clone(), tidy_up));
         let ring = RingThread::start(pool.clone())
             .inspect_err(|error| tracing::info!("no io_uring, so threads do all I/O: {error}"));
         let queue = Arc::new(Self {
@@ -174,8 +174,7 @@ mod tests {
     #[tokio::test]
     async fn a_backlog_has_more_pages_written_at_once() {
         let at_once = |backlog: Option<Backlog>| {
-            let queue =
-                DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), 1, || ()).unwrap();
+            let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), || ()).unwrap();
             backlog.into_iter().for_each(|it| queue.hurry(it));
             let starts = |_: &usize| {
                 queue.submit(long_write(DatabaseId(0)), drop);
@@ -188,7 +187,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_page_file_that_hangs_does_not_stop_the_writes_of_another() {
-        let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), 2, || ()).unwrap();
+        let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), || ()).unwrap();
         let (ended, mut endings) = tokio::sync::mpsc::unbounded_channel();
         for database in [0, 0, 0, 1].map(DatabaseId) {
             let ended = ended.clone();

@@ -24,11 +24,11 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new(disk: Arc<dyn Disk>, copies: usize, tidy_up: fn()) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, tidy_up: fn()) -> Self {
         Self {
             disk,
-            // Each copy has one log write in flight at most.
-            log: Workers::new("disk-log", copies, || ()),
+            // Each copy has one log write in flight at most, which bounds these.
+            log: Workers::new("disk-log", usize::MAX, || ()),
             reads: Workers::new("disk-read", READ_THREADS, tidy_up),
             background: Workers::new("disk-write", BACKGROUND_THREADS, tidy_up),
         }

@@ -11,6 +11,7 @@
 //! | another copy takes over | the coordinator and each copy tell of the new epoch |
 //! | the link to the active, or to the relay, goes down | by itself |
 //! | the relay's link to the active goes down | [`Word::Missed`] |
+//! | the account moves to another database | the release sends a hint |
 //! | a link's queue is full | [`Word::Missed`], once there is room |
 //! | the active drops interests to bound them | [`Word::Forgotten`] |
 
@@ -29,7 +30,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::router::SharedRoute;
+use crate::router::{AlwaysWaiting, SharedRoute};
 use crate::wire::Frame;
 pub(crate) use debts::{Debt, Debts};
 pub(crate) use interests::{Interest, Interests, Recipient};
@@ -60,8 +61,22 @@ pub struct Lookout {
 impl Lookout {
     /// Like [`Host::call`], for a query about the account. It may have to wait for its turn.
     pub async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
-        let call = self.host.call_database(self.database, request, true);
-        self.bell.read(call).await
+        let (host, account, mut detours) = (&self.host, &request.account, 0);
+        loop {
+            // Hints come from the database that answers.
+            let (database, caller) = (host.database_of(account), &mut AlwaysWaiting);
+            if std::mem::replace(&mut self.database, database) != database {
+                self.bell = host.route(database).lookouts.bell(account.key());
+            }
+            let result = self
+                .bell
+                .read(host.drive_call(database, &request, true, caller))
+                .await;
+            if let Some(result) = host.unless_moved(account, database, result) {
+                return result;
+            }
+            crate::slots::pause_before_detour(&mut detours).await?;
+        }
     }
 
     /// Ends once the account may differ from what the last successful call found.
@@ -106,11 +121,7 @@ impl Host {
             return self.tell(Recipient::direct(to), word);
         }
         let on_route = |database: DatabaseId, act: &dyn Fn(&SharedRoute)| {
-            self.0
-                .routes
-                .get(database.0 as usize)
-                .into_iter()
-                .for_each(act);
+            self.find_route(database).into_iter().for_each(act);
         };
         match word {
             Word::Hint(database, account) => on_route(database, &|it| it.lookouts.hint(account)),
@@ -125,7 +136,7 @@ impl Host {
     }
 
     pub(crate) fn doubt_hints_from(&self, node: NodeId) {
-        for route in &self.0.routes {
+        for route in self.0.routes.values() {
             route.lookouts.doubt_hop(node);
         }
         self.0.debts.pass_on_doubt(node);

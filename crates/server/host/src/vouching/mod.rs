@@ -71,7 +71,7 @@ impl Host {
 
     pub(crate) fn take_polls(&self, asker: NodeId, mut polls: Vec<(DatabaseId, Poll)>) {
         let memory = &self.0.memory;
-        polls.retain(|(database, _)| database.0 < self.layout().databases);
+        polls.retain(|(database, _)| database.0 < self.layout().database_count());
         polls
             .iter()
             .for_each(|(database, poll)| memory.note(*database, &poll.seen));

@@ -50,6 +50,7 @@ impl Rig {
         tokio::spawn(BuiltInCoordinator::serve(listener, file, SECRET));
         let layout = Layout {
             cluster_id: [1; 16],
+            added: Default::default(),
             secret_fingerprint: [2; 16],
             racks: Default::default(),
             nodes: NODES.into(),

@@ -1,0 +1,65 @@
+//! The cluster, as a mover knows it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
+use candor_mover::Databases;
+use tokio::time::{sleep, timeout};
+
+use crate::archive::{flush_one, saved_through};
+use crate::status::Survey;
+
+const COPIES_TIMEOUT: Duration = Duration::from_secs(15);
+const COPIES_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) struct HostDatabases(pub Host);
+
+impl Databases for HostDatabases {
+    fn count(&self) -> u32 {
+        self.0.layout().database_count()
+    }
+
+    fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
+        let (first, last) = self.0.layout().first_slots(database)?.into_inner();
+        Some(SlotRange { first, last })
+    }
+
+    async fn call(&self, database: DatabaseId, request: Request) -> Result<Answer, Refusal> {
+        self.0.ask_only(database, request).await
+    }
+
+    async fn secure(&self, database: DatabaseId) -> Result<(), String> {
+        let host = &self.0;
+        let saved = match host.archive() {
+            Some(_) => flush_one(host, database).await,
+            None => saved_through(host, database).await,
+        };
+        let (saved, mut whole) = (saved.map_err(|it| it.to_string())?, BTreeSet::new());
+        let all_have_it = async {
+            loop {
+                let survey = Survey::of_database(host, database).await;
+                let abreast = survey.open_copies(database).filter(|(_, it)| {
+                    it.epoch >= saved.epoch && it.applied >= saved.position && it.pages_pending == 0
+                });
+                whole.extend(abreast.map(|(node, _)| node));
+                if host.copies(database).iter().all(|it| whole.contains(it)) {
+                    break;
+                }
+                sleep(COPIES_POLL_INTERVAL).await;
+            }
+        };
+        let waited = timeout(COPIES_TIMEOUT, all_have_it).await;
+        waited.map_err(|_| "one of its copies is down or behind".to_owned())
+    }
+
+    async fn sleep(&self, time: Duration) {
+        sleep(time).await;
+    }
+
+    fn new_attempt(&self) -> AttemptId {
+        AttemptId(getrandom::u64().expect("the system has random numbers"))
+    }
+}

@@ -1,0 +1,184 @@
+//! `/v1/growth`: gives the cluster more databases, and tells how far their slots have moved.
+
+pub mod archived;
+mod databases;
+pub(crate) mod duties;
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::State;
+use candor_cluster::{AddedDatabase, Orders};
+use candor_disk::DatabaseId;
+use candor_mail::{Operation, Query, Refusal, SlotRange};
+use candor_mover::{MoveError, Mover, moves_to_even};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::error::parse_body;
+use super::{Admin, ApiError, Shared};
+use databases::HostDatabases;
+
+/// Each is listed in one record of the coordinator, and in one file of each node.
+const MAX_DATABASES: u32 = 16_384;
+/// Five times what a server is meant for. Each copy takes its log's size at once, so this is what
+/// stops a mistyped number, which nothing could take back.
+const MAX_COPIES_PER_NODE: u32 = 240;
+const GROWTH_LEVEL: u64 = 3;
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grow {
+    pub to: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Growth {
+    pub databases: u32,
+    pub growing: bool,
+    /// These two are absent while some database does not answer.
+    pub slots_to_move: Option<u32>,
+    /// Those whose accounts have moved, and are still at their sources too.
+    pub slots_to_clear: Option<u32>,
+    /// What the last try ran into. It is tried again by itself.
+    pub problem: Option<String>,
+}
+
+pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError> {
+    let orders = admin.coordinator.orders().await?;
+    admin.overseer.learn(&orders.members);
+    let reports = timeout(PROGRESS_TIMEOUT, mover(&admin).reports()).await;
+    let reports = reports.ok().and_then(Result::ok);
+    let tables: Option<Vec<_>> = match orders.members.added_databases.is_empty() {
+        true => Some(Vec::new()),
+        false => {
+            (reports.as_ref()).and_then(|all| all.iter().map(|it| it.table.as_ref()).collect())
+        }
+    };
+    Ok(Json(Growth {
+        databases: admin.host().layout().database_count(),
+        growing: orders.growing_to.is_some(),
+        slots_to_move: (tables.as_ref())
+            .map(|it| moves_to_even(it).iter().map(|it| it.slots.count()).sum()),
+        slots_to_clear: tables.as_ref().map(|tables| {
+            let runs = tables.iter().flat_map(|it| it.within(SlotRange::ALL));
+            runs.filter(|it| it.1.is_kept())
+                .map(|it| it.0.count())
+                .sum()
+        }),
+        problem: orders.growth_problem,
+    }))
+}
+
+/// Answers once the order is recorded. With the present number, it only evens the slots out.
+pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow>, ApiError> {
+    let (Grow { to }, host, mover) = (parse_body(&body)?, admin.host(), mover(&admin));
+    let layout = host.layout();
+    admin
+        .overseer
+        .learn(&admin.coordinator.orders().await?.members);
+    let known = admin.overseer.membership();
+    let present = layout.databases + known.added_databases.len() as u32;
+    check_number(&admin, present, to)?;
+    let added = place(&admin, to - present).await?;
+
+    let reports = mover.reports().await.map_err(cannot_grow)?;
+    require_confirmed_accounts(&admin).await?;
+    // Read after the reports: no database in one of those timelines can have given a slot away.
+    let has_grown = !admin
+        .coordinator
+        .orders()
+        .await?
+        .members
+        .added_databases
+        .is_empty();
+    if !has_grown && known.added_databases.is_empty() {
+        if added.is_empty() {
+            return Ok(Json(Grow { to }));
+        }
+        mover.prepare(&reports).await.map_err(cannot_grow)?;
+    }
+    let wanted = [&known.added_databases[..], &added].concat();
+    let change = |orders: &mut Orders| {
+        if !wanted.starts_with(&orders.members.added_databases) {
+            return Err(cannot_grow("another order has just added databases"));
+        }
+        orders.members.added_databases.clone_from(&wanted);
+        orders.growing_to = Some(to);
+        Ok(())
+    };
+    admin
+        .overseer
+        .learn(&admin.coordinator.change_orders(change).await?.members);
+    tracing::info!("the cluster grows from {present} to {to} databases");
+    Ok(Json(Grow { to }))
+}
+
+fn mover(admin: &Admin) -> Mover<HostDatabases> {
+    Mover(HostDatabases(admin.host().clone()))
+}
+
+fn cannot_grow(why: impl ToString) -> ApiError {
+    ApiError::CannotGrow(why.to_string())
+}
+
+fn check_number(admin: &Admin, present: u32, to: u32) -> Result<(), ApiError> {
+    let nodes = admin.host().nodes().len() as u32;
+    let most = MAX_DATABASES.min(nodes * MAX_COPIES_PER_NODE / candor_planner::COPIES as u32);
+    if to < present {
+        return Err(cannot_grow(format!(
+            "it has {present} databases, and cannot have fewer"
+        )));
+    }
+    if to > most.max(present) {
+        return Err(cannot_grow(format!(
+            "{nodes} nodes take at most {most} databases"
+        )));
+    }
+    match admin.host().level() >= GROWTH_LEVEL {
+        true => Ok(()),
+        false => Err(cannot_grow(
+            "its upgrade is not finished; run `candor upgrade finish`",
+        )),
+    }
+}
+
+async fn place(admin: &Admin, count: u32) -> Result<Vec<AddedDatabase>, ApiError> {
+    let orders = admin.coordinator.orders().await?;
+    let fleet = admin.overseer.observe(orders).await.fleet;
+    // Each saves the new list, so that no restore of the coordinator can bring a shorter one back.
+    if let Some(node) = fleet.nodes.iter().find(|it| count > 0 && !it.is_up()) {
+        return Err(cannot_grow(format!(
+            "node {} is down; bring it back or remove it",
+            node.id
+        )));
+    }
+    let bytes = admin.host().layout().log_bytes;
+    let placed = candor_planner::place_new(&fleet, count as usize, bytes);
+    let placed =
+        placed.ok_or_else(|| cannot_grow("fewer than three racks have a sound node with room"))?;
+    let is_restored = false;
+    Ok((placed.into_iter().map(|copies| AddedDatabase {
+        copies,
+        is_restored,
+    }))
+    .collect())
+}
+
+async fn require_confirmed_accounts(admin: &Admin) -> Result<(), ApiError> {
+    let (host, query) = (admin.host(), Operation::Query(Query::AccountsConfirmed));
+    let answers = join_all(
+        host.layout()
+            .database_ids()
+            .map(|id| host.ask_database(id, query.clone())),
+    );
+    match (answers.await.iter()).position(|it| *it == Err(Refusal::AccountsInDoubt)) {
+        Some(id) => Err(cannot_grow(MoveError::AccountsInDoubt(DatabaseId(
+            id as u32,
+        )))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,178 @@
+//! Finds the database that has an account, and starts the copies of databases that are added.
+//!
+//! What a node knows of slots is only a hint. A database that does not serve one says so, and says
+//! whom to ask instead.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_mail::{Account, Answer, Change, Operation};
+use candor_mail::{Address, Database, HasGrown, Refusal, Reply, Request, SlotRange, SlotReport};
+use candor_store::Position;
+use futures_util::future::join_all;
+
+use crate::router::AlwaysWaiting;
+use crate::{Caller, Host};
+
+/// Between a release and its opening, each of the two databases names the other.
+const PAUSE_PER_DETOUR: Duration = Duration::from_millis(4);
+/// Their pauses add up to a call's timeout.
+const MAX_DETOURS: u32 = 70;
+
+#[derive(Default)]
+pub(crate) struct SlotHints {
+    /// By slot. Until there is any news, the layout's word holds.
+    databases: OnceLock<Box<[AtomicU16]>>,
+    pub has_grown: HasGrown,
+}
+
+impl Host {
+    /// As far as this node knows. Any call for the account brings that up to date.
+    pub fn database_of(&self, address: &Address) -> DatabaseId {
+        let slot = address.slot().0;
+        match self.0.slots.databases.get() {
+            Some(hints) => DatabaseId(hints[usize::from(slot)].load(Ordering::Relaxed).into()),
+            None => self.layout().database_of(slot),
+        }
+    }
+
+    /// For a database that has said itself that it serves them.
+    pub fn note_owner(&self, slots: SlotRange, database: DatabaseId) {
+        (self.hints(slots)).for_each(|it| it.store(database.0 as u16, Ordering::Relaxed));
+    }
+
+    fn hints(&self, slots: SlotRange) -> impl Iterator<Item = &AtomicU16> {
+        let first = |slot| AtomicU16::new(self.layout().database_of(slot).0 as u16);
+        let all = (self.0.slots.databases).get_or_init(|| (0..=u16::MAX).map(first).collect());
+        (slots.first..=slots.last).map(|slot| &all[usize::from(slot)])
+    }
+
+    /// Like [`Self::call`], but each sending goes only if the caller still waits.
+    pub async fn call_for(
+        &self,
+        request: Request,
+        mut caller: impl Caller,
+    ) -> Result<Reply, Refusal> {
+        match self.call_owner(&request, &mut caller).await {
+            Err(Refusal::Moved { .. }) => {}
+            result => return result,
+        }
+        Box::pin(self.create_one_by_one(new_accounts(&request))).await
+    }
+
+    /// For a batch whose accounts have turned out not to be of one database.
+    async fn create_one_by_one(&self, new: &[(Address, Account)]) -> Result<Reply, Refusal> {
+        let requests = Vec::from_iter(new.iter().map(|one| Request {
+            account: one.0.clone(),
+            incarnation: None,
+            operation: Operation::Change(Change::CreateAccounts(vec![one.clone()])),
+            watch: None,
+        }));
+        let create = |request| async move { self.call_owner(request, &mut AlwaysWaiting).await };
+        let mut created = 0;
+        for result in join_all(Vec::from_iter(requests.iter().map(create))).await {
+            match result.map(|it| it.answer) {
+                Ok(Answer::Created(count)) => created += count,
+                _ => return Err(Refusal::InDoubt),
+            }
+        }
+        Ok(Reply::new(Answer::Created(created), None))
+    }
+
+    /// It passes `Moved` on only for a batch of new accounts.
+    async fn call_owner(
+        &self,
+        request: &Request,
+        caller: &mut impl Caller,
+    ) -> Result<Reply, Refusal> {
+        let mut detours = 0;
+        loop {
+            let database = self.database_of(&request.account);
+            let result = self.drive_call(database, request, false, caller).await;
+            if matches!(result, Err(Refusal::Moved { .. })) && new_accounts(request).len() > 1 {
+                return result;
+            }
+            if let Some(result) = self.unless_moved(&request.account, database, result) {
+                return result;
+            }
+            pause_before_detour(&mut detours).await?;
+        }
+    }
+
+    /// `None` if the call must begin again, at whichever database is now believed to have the account.
+    pub(crate) fn unless_moved(
+        &self,
+        account: &Address,
+        asked: DatabaseId,
+        result: Result<Reply, Refusal>,
+    ) -> Option<Result<Reply, Refusal>> {
+        let Err(Refusal::Moved { slots, to }) = result else {
+            return Some(result);
+        };
+        let (first, last) = (account.slot().0, account.slot().0);
+        // The way from a slot's first database always leads to its owner.
+        let start = (SlotRange { first, last }, self.layout().database_of(first));
+        let (slots, to) = to.map_or(start, |to| (slots, to));
+        if to.0 < self.layout().database_count() {
+            let (asked, to) = (asked.0 as u16, to.0 as u16);
+            for hint in self.hints(slots) {
+                _ = hint.compare_exchange(asked, to, Ordering::Relaxed, Ordering::Relaxed);
+            }
+        }
+        None
+    }
+
+    /// Of the databases that this node serves. A report is absent until its database has had a call.
+    pub fn own_slot_reports(&self) -> Vec<(DatabaseId, Option<SlotReport>)> {
+        let report = |it: &Database| it.replica().serving().map(|_| it.slot_report());
+        let copies = self.0.copies.iter();
+        (copies.filter_map(|(&id, copy)| Some((id, copy.inspect(report).ok()??)))).collect()
+    }
+
+    /// Starts this node's first copies of the databases from that number on. Returns how many there are.
+    pub(crate) fn attend_databases_from(&self, first: u32) -> u32 {
+        let (layout, count) = (self.layout(), self.layout().database_count());
+        if count > layout.databases {
+            self.0.slots.has_grown.set();
+        }
+        for id in (first..count).map(DatabaseId) {
+            if self.archive().is_some() && !self.0.copies.contains_key(&id) {
+                self.0.pacer.keep_log_for_archive(id, Some(Position(0)));
+            }
+            if layout.copies(id).contains(&self.me()) {
+                self.attend(id, true);
+            }
+        }
+        count
+    }
+}
+
+fn new_accounts(request: &Request) -> &[(Address, Account)] {
+    match &request.operation {
+        Operation::Change(Change::CreateAccounts(new)) => new,
+        _ => &[],
+    }
+}
+
+pub(crate) async fn pause_before_detour(detours: &mut u32) -> Result<(), Refusal> {
+    match *detours {
+        0 => {}
+        MAX_DETOURS.. => return Err(Refusal::Unavailable),
+        // Boxed, because an idle session is as large as its largest future.
+        made => Box::pin(tokio::time::sleep(PAUSE_PER_DETOUR * made)).await,
+    }
+    *detours += 1;
+    Ok(())
+}
+
+pub(crate) async fn attend_added_databases(host: Host, mut known: u32) {
+    loop {
+        let layout = host.layout();
+        layout.added.await_more_than(known - layout.databases).await;
+        known = host.attend_databases_from(known);
+        // The data folder may have lost its list of them, and hold copies that were moved here.
+        crate::moving::find_moved_copies(host.clone()).await;
+    }
+}
