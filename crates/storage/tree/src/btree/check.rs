@@ -10,7 +10,7 @@ use crate::space;
 use crate::step;
 
 impl Tree {
-    /// Checks the whole tree in one job, and visits each of its pages once, just before reading it.
+    /// Checks the whole tree in one job, and visits each of its pages once.
     /// For a tree that may have more pages than a job may touch, use [`Tree::check_step`].
     pub fn check(
         self,
@@ -44,7 +44,14 @@ impl Tree {
             leaves_left,
             visit,
         };
-        checker.check_subtree(pages, self.root, None, &KeyRange::all())
+        if let Some(head) = self.head(pages)?
+            && from.is_empty()
+        {
+            (checker.visit)(head.page);
+            check_entries(head.read(pages)?, &KeyRange::all())?;
+        }
+        let base = self.base(pages)?;
+        checker.check_subtree(pages, base.root, None, &KeyRange::all())
     }
 }
 
@@ -69,7 +76,7 @@ impl<Visit: FnMut(PageId)> Checker<'_, Visit> {
         }
         let node = match level {
             Some(level) => Node::read_at_level(pages, page, level)?,
-            None => Node::read(pages, page)?,
+            None => Node::read_plain_root(pages, page)?,
         };
         if node.count() == 0 && (level.is_some() || !node.is_leaf()) {
             return Err(node.malformed("the node is empty"));

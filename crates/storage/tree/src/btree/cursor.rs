@@ -6,7 +6,7 @@ use candor_store::{PageId, ReadPages};
 
 use super::node::{Entry, Node};
 use super::path::{Path, Target, Turn};
-use super::{Key, KeyRange, Tree};
+use super::{Key, KeyRange, Tree, join};
 use crate::error::Result;
 
 pub(super) const MAX_READ_AHEAD: usize = 16;
@@ -17,10 +17,27 @@ enum Direction {
     Backward,
 }
 
+impl Direction {
+    fn take(self, indexes: &mut Range<usize>) -> Option<usize> {
+        match self {
+            Self::Forward => indexes.next(),
+            Self::Backward => indexes.next_back(),
+        }
+    }
+
+    fn peek(self, indexes: &Range<usize>) -> Option<usize> {
+        self.take(&mut indexes.clone())
+    }
+}
+
 /// A scan within one job. The tree must not be changed while the cursor is in use.
 #[derive(Debug)]
 pub struct Cursor {
+    /// Its base, once the scan has begun.
     tree: Tree,
+    root: PageId,
+    /// The entries of the head that are still to come. Absent until the scan begins.
+    in_head: Option<Range<usize>>,
     direction: Direction,
     /// The part of the range that lies beyond the current leaf.
     rest: KeyRange,
@@ -44,6 +61,8 @@ impl Cursor {
     fn new(tree: Tree, range: KeyRange, direction: Direction) -> Self {
         Self {
             tree,
+            root: tree.root,
+            in_head: None,
             direction,
             rest: range,
             in_last_leaf: false,
@@ -63,22 +82,79 @@ impl Cursor {
         &mut self,
         pages: &'p mut (impl ReadPages + ?Sized),
     ) -> Result<Option<Entry<'p>>> {
-        loop {
-            let index = match self.direction {
-                Direction::Forward => self.indexes.next(),
-                Direction::Backward => self.indexes.next_back(),
-            };
-            if let Some(index) = index {
-                return Node::read(pages, self.leaf)?.entry(index).map(Some);
+        let mut in_head = match self.in_head.clone() {
+            Some(indexes) => indexes,
+            None => self.begin(pages)?,
+        };
+        if let Some(index) = self.direction.take(&mut in_head) {
+            let key = Key::from_slice(Node::read(pages, self.root)?.key(index)?);
+            if self.pass_base_over(pages, key)? {
+                self.in_head = Some(in_head);
+                return Node::read(pages, self.root)?.entry(index).map(Some);
             }
-            if self.in_last_leaf || self.rest.is_empty() {
-                return Ok(None);
-            }
-            self.enter_next_leaf(pages)?;
+        }
+        self.peek_base(pages)?;
+        match self.direction.take(&mut self.indexes) {
+            Some(index) => Node::read(pages, self.leaf)?.entry(index).map(Some),
+            None => Ok(None),
         }
     }
 
-    /// The leaf that the last entry came from.
+    fn begin(&mut self, pages: &mut (impl ReadPages + ?Sized)) -> Result<Range<usize>> {
+        let mut in_head = 0..0;
+        if !self.rest.is_empty()
+            && let Some(head) = self.tree.head(pages)?
+        {
+            in_head = head.read(pages)?.indexes_in(&self.rest)?;
+            self.tree = head.base;
+        }
+        self.in_head = Some(in_head.clone());
+        Ok(in_head)
+    }
+
+    /// Takes the scan of the base past a key of the head. False if another key comes first.
+    fn pass_base_over(&mut self, pages: &mut (impl ReadPages + ?Sized), key: Key) -> Result<bool> {
+        // Nothing comes before a key at the very edge of the range, so that needs no leaf.
+        if self.indexes.is_empty() {
+            let following = join(&[&key, &[0]]);
+            match self.direction {
+                Direction::Forward if self.rest.start == key => {
+                    self.rest.start = following;
+                    return Ok(true);
+                }
+                Direction::Backward if self.rest.end == Some(following) => {
+                    self.rest.end = Some(key);
+                    return Ok(true);
+                }
+                _ => {}
+            }
+        }
+        let Some(index) = self.peek_base(pages)? else {
+            return Ok(true);
+        };
+        let order = key[..].cmp(Node::read(pages, self.leaf)?.key(index)?);
+        if order.is_eq() {
+            self.direction.take(&mut self.indexes);
+        }
+        Ok(match self.direction {
+            Direction::Forward => order.is_le(),
+            Direction::Backward => order.is_ge(),
+        })
+    }
+
+    /// The index of the base's next entry, in `self.leaf`.
+    fn peek_base(&mut self, pages: &mut (impl ReadPages + ?Sized)) -> Result<Option<usize>> {
+        while self.indexes.is_empty() && !self.in_last_leaf && !self.rest.is_empty() {
+            self.enter_next_leaf(pages)?;
+        }
+        Ok(self.direction.peek(&self.indexes))
+    }
+
+    pub(super) fn leaves_entered(&self) -> usize {
+        self.leaves_entered
+    }
+
+    /// The leaf that the scan has reached.
     pub(crate) fn leaf(&self) -> PageId {
         self.leaf
     }

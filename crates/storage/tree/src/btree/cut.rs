@@ -17,7 +17,8 @@ impl Tree {
         pages: &mut (impl WritePages + ?Sized),
         key: &[u8],
     ) -> Result<Option<PageId>> {
-        let stretch = self.survey(pages, key, |_| {})?;
+        let base = unless_damaged(self.base(pages))?.unwrap_or(self);
+        let stretch = base.survey_leaf(pages, key, |_| {})?;
         let Some(&lost) = stretch.path.last().filter(|_| stretch.is_damaged) else {
             return Ok(None);
         };
@@ -26,7 +27,7 @@ impl Tree {
             let (parent, child) = (pair[0], pair[1]);
             space::free(pages, Extent::single(child))?;
             let node = Node::read(pages, parent)?;
-            if parent == self.root || node.count() > 1 {
+            if parent == base.root || node.count() > 1 {
                 let index = node.partition_point(1, |bound| bound <= key)? - 1;
                 remove_entries(pages, parent, index..index + 1)?;
                 break;
@@ -42,9 +43,13 @@ impl Tree {
         pages: &mut (impl ReadPages + ?Sized),
         branch: PageId,
     ) -> Result<bool> {
-        let mut parents = vec![(self.root, None)];
+        let base = unless_damaged(self.base(pages))?.unwrap_or(self);
+        if base != self && base.root == branch {
+            return Ok(true);
+        }
+        let mut parents = vec![(base.root, None)];
         while let Some((page, level)) = parents.pop() {
-            let node = unless_damaged(Node::read(pages, page))?;
+            let node = unless_damaged(Node::read(pages, page))?.filter(|it| !it.is_head());
             let is_parent = |it: &Node| it.level() > 1 && level.is_none_or(|at| at == it.level());
             let Some(node) = node.filter(is_parent) else {
                 continue;

@@ -23,9 +23,13 @@ impl Tree {
         if value::reclaim_drafts_of(pages, self, &mut budget)? == Progress::More {
             return Ok(Progress::More);
         }
+        let base = self.base(pages)?;
         for _ in 0..budget {
-            let path = Path::find(pages, self, Target::End)?;
+            let path = Path::find(pages, base, Target::End)?;
             if path.turns().is_empty() {
+                if base != self {
+                    space::free(pages, Extent::single(base.root))?;
+                }
                 if space::is_reserved(self.root) {
                     pages.overwrite(self.root)?;
                 } else {
@@ -35,7 +39,7 @@ impl Tree {
             }
             space::free(pages, Extent::single(path.leaf))?;
             for turn in path.turns().iter().rev() {
-                if turn.page == self.root || Node::read(pages, turn.page)?.count() > 1 {
+                if turn.page == base.root || Node::read(pages, turn.page)?.count() > 1 {
                     remove_entries(pages, turn.page, turn.index..turn.index + 1)?;
                     break;
                 }

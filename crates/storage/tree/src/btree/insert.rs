@@ -19,6 +19,18 @@ impl Tree {
     ) -> Result<()> {
         check_key_length(key, MAX_KEY_BYTES)?;
         check_value_length(value, MAX_VALUE_BYTES)?;
+        match self.head(pages)? {
+            Some(head) => head.put(pages, (key, value)),
+            None => self.put_in_leaf(pages, (key, value)),
+        }
+    }
+
+    /// For a tree that has no head.
+    pub(super) fn put_in_leaf(
+        self,
+        pages: &mut (impl WritePages + ?Sized),
+        (key, value): Entry,
+    ) -> Result<()> {
         let path = Path::find(pages, self, Target::At(key))?;
         let (index, old) = path.read_leaf(pages)?.search(key)?;
         match old {

@@ -5,12 +5,15 @@
 //! 3. Only the root may be empty.
 //! 4. Nodes don't point at their siblings, so a split changes just a node, its new half and their
 //!    parent.
+//!
+//! A tree may have a [`head`] in front of it. Only the functions in this module see the difference.
 
 mod check;
 mod cursor;
 mod cut;
 mod destroy;
 mod finder;
+mod head;
 mod insert;
 mod node;
 mod node_mut;
@@ -70,7 +73,14 @@ impl Tree {
         pages: &'p mut (impl ReadPages + ?Sized),
         key: &[u8],
     ) -> Result<Option<&'p [u8]>> {
-        let leaf = Path::find(pages, self, Target::At(key))?.read_leaf(pages)?;
+        let mut base = self;
+        if let Some(head) = self.head(pages)? {
+            if let Some((index, _)) = head.read(pages)?.find_in_head(key)? {
+                return Ok(Some(head.read(pages)?.entry(index)?.1));
+            }
+            base = head.base;
+        }
+        let leaf = Path::find(pages, base, Target::At(key))?.read_leaf(pages)?;
         Ok(leaf.search(key)?.1)
     }
 }

@@ -25,6 +25,8 @@ use super::{KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::error::{Result, TreeError, malformed};
 
 pub(super) const MAX_LEVEL: u8 = 15;
+/// In place of a level, it marks a [`super::head`].
+pub(super) const HEAD_LEVEL: u8 = 128;
 pub(super) const HEADER_BYTES: usize = size_of::<Header>();
 pub(super) const SLOT_BYTES: usize = size_of::<U16>();
 pub(super) const CELL_HEADER_BYTES: usize = size_of::<CellHeader>();
@@ -92,6 +94,15 @@ impl<'p> Node<'p> {
         Self::open(page, pages.read(page)?)
     }
 
+    /// The root of a tree that has no head, such as a head's base.
+    pub fn read_plain_root(pages: &'p mut (impl ReadPages + ?Sized), page: PageId) -> Result<Self> {
+        let node = Self::read(pages, page)?;
+        match node.is_head() {
+            true => Err(node.malformed("a head lies under another")),
+            false => Ok(node),
+        }
+    }
+
     /// Insisting on the level is what keeps a descent from going round in circles.
     pub fn read_at_level(
         pages: &'p mut (impl ReadPages + ?Sized),
@@ -110,7 +121,7 @@ impl<'p> Node<'p> {
         let (header, rest) = Header::ref_from_prefix(payload).expect("a page holds a header");
         match <[U16]>::ref_from_prefix_with_elems(rest, header.count.into()) {
             Ok((slots, rest))
-                if header.level <= MAX_LEVEL
+                if (header.level <= MAX_LEVEL || header.level == HEAD_LEVEL)
                     && usize::from(header.heap_bytes) <= rest.len()
                     && header.live_bytes <= header.heap_bytes =>
             {
@@ -139,6 +150,10 @@ impl<'p> Node<'p> {
 
     pub fn is_leaf(&self) -> bool {
         self.level() == 0
+    }
+
+    pub fn is_head(&self) -> bool {
+        self.level() == HEAD_LEVEL
     }
 
     pub fn count(&self) -> usize {
@@ -236,9 +251,10 @@ impl<'p> Node<'p> {
         Ok((index, (found == key).then_some(value)))
     }
 
-    /// The entries of a leaf that lie in the range.
+    /// The entries of a leaf or a head that lie in the range.
     pub fn indexes_in(&self, range: &KeyRange) -> Result<Range<usize>> {
-        let start = self.partition_point(0, |key| key < range.start.as_slice())?;
+        let first = usize::from(self.is_head());
+        let start = self.partition_point(first, |key| key < range.start.as_slice())?;
         Ok(start..self.partition_point(start, |key| range.ends_after(key))?)
     }
 }

@@ -29,11 +29,11 @@ pub(super) struct Path {
 }
 
 impl Path {
-    /// Reads the root and the branches, but not a leaf below them.
+    /// Reads the root and the branches, but not a leaf below them. The tree has no head.
     pub fn find(pages: &mut (impl ReadPages + ?Sized), tree: Tree, target: Target) -> Result<Self> {
         let mut page = tree.root;
         let mut turns = [Turn { page, index: 0 }; MAX_LEVEL as usize];
-        let mut node = Node::read(pages, page)?;
+        let mut node = Node::read_plain_root(pages, page)?;
         let depth = usize::from(node.level());
         for (turn, child_level) in turns.iter_mut().zip((0..node.level()).rev()) {
             let following = match target {

@@ -53,6 +53,10 @@ impl KeyRange {
         !self.ends_after(&self.start)
     }
 
+    pub(super) fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_slice() <= key && self.ends_after(key)
+    }
+
     pub(super) fn ends_after(&self, key: &[u8]) -> bool {
         self.end.as_deref().is_none_or(|end| key < end)
     }

@@ -32,6 +32,16 @@ pub struct Deleted {
 impl Tree {
     /// Returns whether the key was there.
     pub fn delete(self, pages: &mut (impl WritePages + ?Sized), key: &[u8]) -> Result<bool> {
+        let Some(head) = self.head(pages)? else {
+            return self.delete_from_leaf(pages, key);
+        };
+        let was_in_base = head.base.delete_from_leaf(pages, key)?;
+        let index = head.read(pages)?.find_in_head(key)?.map(|it| it.0);
+        head.remove(pages, index.map_or(0..0, |index| index..index + 1))?;
+        Ok(was_in_base || index.is_some())
+    }
+
+    fn delete_from_leaf(self, pages: &mut (impl WritePages + ?Sized), key: &[u8]) -> Result<bool> {
         let path = Path::find(pages, self, Target::At(key))?;
         let (index, Some(_)) = path.read_leaf(pages)?.search(key)? else {
             return Ok(false);
@@ -42,6 +52,30 @@ impl Tree {
 
     /// Deletes the lowest keys in the range: at most `limit`, from at most [`MAX_STEP`] leaves.
     pub fn delete_range(
+        self,
+        pages: &mut (impl WritePages + ?Sized),
+        mut range: KeyRange,
+        limit: usize,
+    ) -> Result<Deleted> {
+        let Some(head) = self.head(pages)? else {
+            return self.delete_from_leaves(pages, range, limit);
+        };
+        let (mut cursor, mut entries) = (self.forward(range.clone()), 0);
+        let mut progress = Progress::Done;
+        while let Some((key, _)) = cursor.next(pages)? {
+            if entries == limit || entries > 0 && cursor.leaves_entered() >= MAX_STEP {
+                (range.end, progress) = (Some(key.into()), Progress::More);
+                break;
+            }
+            entries += 1;
+        }
+        let indexes = head.read(pages)?.indexes_in(&range)?;
+        _ = head.base.delete_from_leaves(pages, range, usize::MAX)?;
+        head.remove(pages, indexes)?;
+        Ok(Deleted { entries, progress })
+    }
+
+    fn delete_from_leaves(
         self,
         pages: &mut (impl WritePages + ?Sized),
         mut range: KeyRange,
@@ -200,7 +234,7 @@ fn move_entries(
 }
 
 /// It is zeroed, or its entries could be read there after they have been deleted.
-fn free_node(pages: &mut (impl WritePages + ?Sized), page: PageId) -> Result<()> {
+pub(super) fn free_node(pages: &mut (impl WritePages + ?Sized), page: PageId) -> Result<()> {
     pages.overwrite(page)?;
     space::free(pages, Extent::single(page))
 }

@@ -58,6 +58,12 @@ impl<'k> Value<'k> {
         self.check_repeat(pages, 0, bytes)
     }
 
+    /// Like [`Self::put`], for a key that has never been used. It reads no leaf that it does not change.
+    pub fn create(self, pages: &mut (impl WritePages + ?Sized), bytes: &[u8]) -> Result<()> {
+        self.check_lengths(bytes)?;
+        self.store_chunk(pages, 0, bytes)
+    }
+
     /// Adds a chunk to the end of a draft, or starts one at offset 0. Repeating an earlier chunk
     /// changes nothing. `now` is in whatever unit is given to [`reclaim_drafts`].
     pub fn write_chunk(

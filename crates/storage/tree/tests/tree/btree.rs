@@ -70,7 +70,8 @@ fn random_bound(random: &mut ChaCha8Rng) -> Bound<Vec<u8>> {
     }
 }
 
-fn compare_with_model(seed: u64) {
+/// `head_bound` is for the head that the tree gets whenever it can have one.
+pub fn compare_with_model(seed: u64, head_bound: Option<u8>) {
     let random = &mut seeded(seed);
     let memory = &mut Memory::interrupting(seed);
     let tree = memory.run(|pages| Tree::create(pages));
@@ -79,6 +80,9 @@ fn compare_with_model(seed: u64) {
     for step in 0..24_000 {
         let growing = step / 6000 % 2 == 0;
         let mut key = random_key(random);
+        if let Some(bound) = head_bound {
+            memory.run(|pages| tree.ensure_head(pages, bound));
+        }
         match random.random_range(0..200) {
             0 => {
                 let bounds = (random_bound(random), random_bound(random));
@@ -153,7 +157,7 @@ fn behaves_like_an_ordered_map_under_interrupts() {
     std::thread::scope(|scope| {
         for seed in 0..6 {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            let run = move || compare_with_model(seed);
+            let run = move || compare_with_model(seed, None);
             thread.spawn_scoped(scope, run).unwrap();
         }
     });

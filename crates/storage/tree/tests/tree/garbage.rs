@@ -83,11 +83,23 @@ fn random_operation(pages: &mut dyn WritePages, random: &mut ChaCha8Rng) -> Resu
 
 #[test]
 fn spoiled_pages_never_cause_a_panic_or_a_hang() {
+    spoil_and_use(false);
+}
+
+#[test]
+fn nor_do_those_of_a_tree_with_a_head() {
+    spoil_and_use(true);
+}
+
+fn spoil_and_use(has_head: bool) {
     let random = &mut seeded(0);
     let mut sound = Memory::default();
     for _ in 0..500 {
         let key = random_key(random);
         sound.run(|pages| KEYS.put(pages, &key, &[1; 300]));
+        if has_head {
+            sound.run(|pages| KEYS.ensure_head(pages, 200));
+        }
     }
     for key in 0..6 {
         let bytes = vec![1; 100 + usize::from(key) * CHUNK_BYTES / 2];

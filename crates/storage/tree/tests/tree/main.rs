@@ -1,6 +1,7 @@
 mod btree;
 mod erasing;
 mod garbage;
+mod head;
 mod memory;
 mod ownership;
 mod space;
