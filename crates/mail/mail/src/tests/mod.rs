@@ -22,5 +22,6 @@ mod skips;
 mod space;
 pub(crate) mod support;
 mod timelines;
+mod traffic;
 mod transfers;
 mod validities;
