@@ -7,7 +7,7 @@ use crate::account::{directory, disk_space, limits};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::{Entry, FolderState, Header, Listing, Named, StoredId, Tally, keys, records};
-use crate::{Address, FolderId, INBOX, Refusal, Uid, Uses};
+use crate::{Address, FolderId, INBOX, Refusal, Uses};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Mailbox<'a> {
@@ -153,10 +153,5 @@ impl<'a> Mailbox<'a> {
 
     pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
         records::put(pages, self.tree()?, keys::HEADER, &self.header)
-    }
-
-    /// For a UID that a bitmap or an index has named.
-    pub fn entry(&self, pages: &mut dyn ReadPages, folder: FolderId, uid: Uid) -> Result<Entry> {
-        records::require(pages, self.tree()?, &keys::entry(folder, uid))
     }
 }

@@ -41,6 +41,8 @@ pub struct Watch {
     pub known: (ModSeq, Uid),
     /// The new messages that no session has claimed become recent for this caller alone.
     pub claims_recent: bool,
+    /// It also knows the changes up to this MODSEQ of the messages below this UID.
+    pub round: Option<(ModSeq, Uid)>,
 }
 
 /// Each names the [`Answer`] that it gets.

@@ -23,6 +23,11 @@ pub struct Uid(pub u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ModSeq(pub u64);
 
+impl ModSeq {
+    /// Of a salvaged message whose present flags are on a lost page. No other has it.
+    pub const LOST: Self = Self(0);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UidValidity(pub u32);
 

@@ -7,12 +7,13 @@ use candor_tree::{Key, Tree};
 
 use crate::account::limits::{self, MAX_HINT_BYTES};
 use crate::folder::expunges;
+use crate::folder::flag_runs::{OpenChunks, RUNS_LEVEL};
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::job::stop::{increase, reduce};
 use crate::message::flags;
 use crate::schema::keys::{self, ChangeList};
-use crate::schema::{Entry, FolderState, Header, records};
+use crate::schema::{Entry, FolderState, Header, RunFlags, level, records};
 use crate::{Flags, ModSeq, Uid};
 
 /// Of the keywords that a folder remembers, to announce when it is opened. They fit in one page.
@@ -28,6 +29,7 @@ pub(crate) struct FolderEdit {
     flipped: [Vec<u32>; Mark::EACH.len()],
     expunged: Vec<u32>,
     keywords: BTreeSet<String>,
+    chunks: OpenChunks,
 }
 
 impl FolderEdit {
@@ -41,15 +43,17 @@ impl FolderEdit {
             flipped: Default::default(),
             expunged: Vec::new(),
             keywords: BTreeSet::new(),
+            chunks: OpenChunks::default(),
         }
     }
 
     /// The caller has checked that the folder has room.
     pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
+        self.take_up_runs(pages)?;
         let uid = self.folder.take_uid();
         self.folder.recent = increase(self.folder.recent, 1)?;
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
-        self.note(uid, None, Some(&entry.flags))?;
+        self.note(&[uid.0], None, Some(&entry.flags))?;
         self.put(pages, uid, entry)?;
         Ok(uid)
     }
@@ -62,10 +66,11 @@ impl FolderEdit {
 
     /// Adds a message to a closed folder, under a UID that is free and not the highest possible.
     pub fn place(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
+        self.take_up_runs(pages)?;
         self.folder.uid_next = self.folder.uid_next.max(Uid(uid.0 + 1));
         (self.folder.first_recent, self.folder.recent) = (self.folder.uid_next, 0);
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
-        self.note(uid, None, Some(&entry.flags))?;
+        self.note(&[uid.0], None, Some(&entry.flags))?;
         self.put(pages, uid, entry)
     }
 
@@ -81,10 +86,29 @@ impl FolderEdit {
         old: Entry,
         flags: Flags,
     ) -> Result<()> {
-        self.note(uid, Some(&old.flags), Some(&flags))?;
+        self.note(&[uid.0], Some(&old.flags), Some(&flags))?;
         self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
-        self.tree.delete(pages, &self.index_key(uid, &old))?;
+        self.unindex(pages, uid, &old)?;
         self.put(pages, uid, Entry { flags, ..old })
+    }
+
+    /// The same for messages of one chunk, in a folder that has runs. Their entries stay as they are,
+    /// and so do any keywords in those.
+    pub fn set_run_flags(
+        &mut self,
+        pages: &mut dyn WritePages,
+        uids: &[u32],
+        old: &RunFlags,
+        new: RunFlags,
+    ) -> Result<()> {
+        self.note(uids, Some(&old.flags), Some(&new.flags))?;
+        let [before, after] =
+            [old, &new].map(|it| limits::overhead_bytes(0, &it.flags) * uids.len() as u64);
+        self.folder.overhead_bytes = reduce(increase(self.folder.overhead_bytes, after)?, before)?;
+        if new.flags.keywords != old.flags.keywords {
+            self.keywords.extend(new.flags.keywords.iter().cloned());
+        }
+        self.set_run(pages, uids, Some(new))
     }
 
     /// In ascending order of UID. The stored message is the caller's to release.
@@ -93,13 +117,16 @@ impl FolderEdit {
         self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
         let is_recent = uid >= self.folder.first_recent;
         self.folder.recent = reduce(self.folder.recent, u64::from(is_recent))?;
-        self.note(uid, Some(&old.flags), None)?;
+        self.note(&[uid.0], Some(&old.flags), None)?;
         self.expunged.push(uid.0);
-        self.tree.delete(pages, &self.index_key(uid, old))?;
+        self.unindex(pages, uid, old)?;
+        self.set_run(pages, &[uid.0], None)?;
         records::delete(pages, self.tree, &keys::entry(self.folder.id, uid))
     }
 
     pub fn finish(mut self, pages: &mut dyn WritePages, header: &mut Header) -> Result<()> {
+        self.chunks
+            .save_all_but(0, pages, self.tree, self.folder.id)?;
         let has_flips = self.flipped.iter().any(|uids| !uids.is_empty());
         if self.folder == self.before && self.keywords.is_empty() && !has_flips {
             return Ok(());
@@ -125,14 +152,15 @@ impl FolderEdit {
         self.folder.save(pages, self.tree)
     }
 
-    fn note(&mut self, uid: Uid, old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
+    fn note(&mut self, uids: &[u32], old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
         self.folder.highest_modseq = self.folder.highest_modseq.max(self.modseq);
         for (mark, flipped) in Mark::EACH.into_iter().zip(&mut self.flipped) {
             let [had, has] = [old, new].map(|flags| flags.is_some_and(|it| mark.applies_to(it)));
             if had != has {
                 let count = mark.count(&mut self.folder);
-                *count = reduce(increase(*count, u64::from(has))?, u64::from(had))?;
-                flipped.push(uid.0);
+                let change = if has { increase } else { reduce };
+                *count = change(*count, uids.len() as u64)?;
+                flipped.extend(uids);
             }
         }
         Ok(())
@@ -141,9 +169,44 @@ impl FolderEdit {
     fn put(&mut self, pages: &mut dyn WritePages, uid: Uid, mut entry: Entry) -> Result<()> {
         entry.modseq = self.modseq;
         self.folder.overhead_bytes = increase(self.folder.overhead_bytes, entry.overhead_bytes())?;
-        self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
+        if !self.folder.has_runs {
+            self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
+        }
+        self.set_run(pages, &[uid.0], Some(RunFlags::of(&entry.flags)))?;
         records::put(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
         self.keywords.extend(entry.flags.keywords);
+        Ok(())
+    }
+
+    /// An empty folder has nothing to convert.
+    fn take_up_runs(&mut self, pages: &mut dyn WritePages) -> Result<()> {
+        if !self.folder.has_runs && self.folder.messages == 0 && level::allows(pages, RUNS_LEVEL)? {
+            (self.folder.has_runs, self.folder.converted_chunks) = (true, 0);
+        }
+        Ok(())
+    }
+
+    /// For messages of one chunk. `None` takes them out of it.
+    fn set_run(
+        &mut self,
+        pages: &mut dyn WritePages,
+        uids: &[u32],
+        flags: Option<RunFlags>,
+    ) -> Result<()> {
+        if let Some(&first) = uids.first()
+            && self.folder.keeps_run_for(Uid(first))
+        {
+            let chunk = (self.chunks).open(pages, self.tree, self.folder.id, Uid(first))?;
+            let state = flags.map(|flags| (self.modseq, chunk.index_for(flags)));
+            uids.iter().for_each(|&uid| chunk.set(Uid(uid), state));
+        }
+        Ok(())
+    }
+
+    fn unindex(&self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
+        if !self.folder.has_runs {
+            self.tree.delete(pages, &self.index_key(uid, old))?;
+        }
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::folder::expunges;
 use crate::folder::marks::{self, Mark};
 use crate::job::stop::increase;
 use crate::job::{Result, Stop};
-use crate::schema::{FolderState, Skips, keys, records};
+use crate::schema::{FlagChunk, FolderState, Skips, keys, records};
 use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
 use crate::{MAX_DESCRIBED, canonical_name};
 
@@ -39,6 +39,8 @@ impl FolderState {
             origin: None,
             skips: Skips::default(),
             raised_validity: None,
+            has_runs: false,
+            converted_chunks: 0,
         }
     }
 
@@ -52,6 +54,10 @@ impl FolderState {
         self.listed_keyword_bytes.saturating_add(expunges)
     }
 
+    pub fn keeps_run_for(&self, uid: Uid) -> bool {
+        self.has_runs || FlagChunk::number_of(uid) < self.converted_chunks
+    }
+
     pub fn next_modseq(&self) -> Result<ModSeq> {
         increase(self.highest_modseq.0, 1).map(ModSeq)
     }
@@ -62,6 +68,7 @@ impl FolderState {
             uid_next: self.uid_next,
             known: keys::end_of(self.highest_modseq),
             claims_recent: false,
+            round: None,
         }
     }
 

@@ -8,6 +8,7 @@ use candor_tree::Tree;
 use super::all_keys;
 use crate::account::mailbox::Mailbox;
 use crate::folder::marks::{self, Mark};
+use crate::folder::rows::Rows;
 use crate::job::{Result, Stop};
 use crate::schema::keys::{self, ChangeList, NameList};
 use crate::schema::{Entry, FolderState, Named, Tally, Task, records};
@@ -25,11 +26,12 @@ pub(super) fn check(
         Some(&Task::Remove(folder)) => Some(folder),
         _ => None,
     };
-    let mut ranges = vec![keys::every::folder()];
-    ranges.extend(keys::every::part_of_a_folder());
-    for range in ranges {
+    let mut ranges = vec![(keys::every::folder(), 0)];
+    ranges.extend(keys::every::part_of_a_folder().map(|it| (it, 0)));
+    ranges.extend(keys::every::part_of_runs().map(|it| (it, 1)));
+    for (range, skipped) in ranges {
         for key in all_keys(pages, tree, range)? {
-            let id = u32::from_be_bytes(keys::parse_id(&key)?);
+            let id = u32::from_be_bytes(keys::parse_id(&key[skipped..])?);
             let has_name = named.contains(&id) || removed == Some(FolderId(id));
             ensure!(has_name, "nothing is left of a deleted folder", key);
         }
@@ -38,7 +40,8 @@ pub(super) fn check(
     let (mut all, mut sums) = (Vec::new(), [0; 4]);
     for &id in &named {
         let folder = mailbox.folder(pages, FolderId(id))?;
-        let entries = entries_of(pages, tree, folder.id)?;
+        let entries = entries_of(pages, tree, &folder)?;
+        super::flag_runs::check(pages, tree, &folder, &entries)?;
         check_counters(pages, mailbox, &folder, &entries)?;
         check_history(pages, tree, &folder, &entries)?;
         let counts = [
@@ -62,7 +65,7 @@ pub(super) fn check(
         (usage, sums)
     );
     if let Some(folder) = removed {
-        all.extend(entries_of(pages, tree, folder)?);
+        all.extend(entries_of(pages, tree, &FolderState::new(folder))?);
     }
     Ok(all.into_iter().map(|(_, entry)| entry).collect())
 }
@@ -108,10 +111,17 @@ fn tally(pages: &mut dyn ReadPages, tree: Tree, list: NameList) -> Result<Tally>
     Ok(tally)
 }
 
-fn entries_of(pages: &mut dyn ReadPages, tree: Tree, id: FolderId) -> Result<Vec<(Uid, Entry)>> {
-    (all_keys(pages, tree, keys::entries(id))?.iter())
-        .map(|key| Ok((keys::parse_uid(key)?, records::require(pages, tree, key)?)))
-        .collect()
+fn entries_of(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    folder: &FolderState,
+) -> Result<Vec<(Uid, Entry)>> {
+    let (mut rows, mut entries) = (Rows::new(tree, folder), Vec::new());
+    for key in all_keys(pages, tree, keys::entries(folder.id))? {
+        let uid = keys::parse_uid(&key)?;
+        entries.push((uid, rows.require(pages, uid)?));
+    }
+    Ok(entries)
 }
 
 fn check_counters(
@@ -177,9 +187,10 @@ fn check_history(
     let indexed: Result<Vec<_>> = indexed.iter().map(|key| ChangeList::parse(key)).collect();
     let mut changes = Vec::from_iter(entries.iter().map(|(uid, entry)| (entry.modseq, *uid)));
     changes.sort_unstable();
+    changes.retain(|_| !folder.has_runs);
     ensure!(
         indexed? == changes,
-        "each message is indexed by its MODSEQ, once",
+        "each message is indexed by its MODSEQ, once, unless there are runs",
         folder
     );
 

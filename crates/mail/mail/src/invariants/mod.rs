@@ -13,6 +13,7 @@ macro_rules! ensure {
 }
 
 mod bodies;
+mod flag_runs;
 mod folders;
 
 use std::collections::BTreeSet;

@@ -12,12 +12,14 @@ use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::marks::{self, Mark};
+use crate::folder::rows::Rows;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
+use crate::long_change::flagging::{Alike, Flagging, conflicts};
 use crate::message::flags;
 use crate::message::stored;
-use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan};
-use crate::{Answer, FolderId, ModSeq, Uid, UidSet};
+use crate::schema::{Action, Advance, Charge, Edit, Entry, FlagChunk, FolderState, Plan};
+use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
 /// million close ones.
@@ -40,6 +42,13 @@ impl Advance {
 
     pub fn is_applying(&self) -> bool {
         self.is_applying
+    }
+
+    /// For so many messages whose flags are to change.
+    fn count_keywords(&mut self, mailbox: &Mailbox, (old, new): (&Flags, &Flags), messages: u64) {
+        let [before, after] = [old, new].map(|flags| limits::overhead_bytes(0, flags));
+        self.surveyed.overhead_bytes += after.saturating_sub(before) * messages;
+        self.disk_bytes += disk_space::keyword_growth(old, new, mailbox.header.messages) * messages;
     }
 }
 
@@ -192,16 +201,38 @@ impl Plan {
         pages: &mut WriteMeter,
         mailbox: &Mailbox,
         next: &mut Uid,
-        mut visit: impl FnMut(&mut WriteMeter, Uid, Entry) -> Result<()>,
+        mut visit: impl FnMut(&mut WriteMeter, Visited) -> Result<()>,
     ) -> Result<Progress> {
-        for uid in self.uids.range(next.0..).map(Uid) {
+        let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
+        // The last chunk for which the runs were not enough.
+        let mut by_entries = None;
+        while let Some(uid) = self.uids.range(next.0..).next().map(Uid) {
+            *next = uid;
             if pages.is_spent() {
-                *next = uid;
                 return Ok(Progress::More);
             }
-            let entry = mailbox.entry(pages, self.folder, uid)?;
+            let (mut rows, number) = (Rows::new(tree, &folder), FlagChunk::number_of(uid));
+            if let Action::Store {
+                edit,
+                unchanged_since,
+            } = &self.action
+                && folder.has_runs
+                && by_entries != Some(number)
+            {
+                let last = *FlagChunk::uids_of(number).end();
+                let (chunk, uids) = (rows.chunk(pages, number)?, self.uids.range(uid.0..=last));
+                if let Some(flagging) = Flagging::of(chunk, uids, edit, *unchanged_since)? {
+                    pages.charge(CHANGE_WORK + flagging.work);
+                    visit(pages, Visited::Runs(flagging))?;
+                    *next = Uid(last.saturating_add(1));
+                    continue;
+                }
+                by_entries = Some(number);
+            }
+            let entry = rows.require(pages, uid)?;
             pages.charge(entry.work());
-            visit(pages, uid, entry)?;
+            visit(pages, Visited::Message(uid, entry))?;
+            *next = Uid(uid.0.saturating_add(1));
         }
         Ok(Progress::Done)
     }
@@ -212,31 +243,47 @@ impl Plan {
         mailbox: &Mailbox,
         advance: &mut Advance,
     ) -> Result<Progress> {
-        self.visit(pages, mailbox, &mut advance.next, |pages, _, entry| {
-            let mut charge = Charge::default();
-            if let Action::Store {
-                edit,
-                unchanged_since,
-            } = &self.action
-            {
-                pages.charge(edit.work());
-                let new = edit.apply(&entry.flags);
-                let Some(new) = new.filter(|_| !conflicts(&entry, *unchanged_since)) else {
-                    return Ok(());
-                };
-                flags::check_size(&new)?;
-                let overhead_bytes = limits::overhead_bytes(entry.structure_bytes, &new);
-                charge.overhead_bytes = overhead_bytes.saturating_sub(entry.overhead_bytes());
-                advance.disk_bytes +=
-                    disk_space::keyword_growth(&entry.flags, &new, mailbox.header.messages);
-            } else {
-                (charge.mail_bytes, charge.overhead_bytes) = (entry.bytes, entry.overhead_bytes());
-                // A copy shares its body with the original.
-                advance.disk_bytes += charge.overhead_bytes;
+        let mut next = advance.next;
+        let progress = self.visit(pages, mailbox, &mut next, |pages, visited| {
+            match (visited, &self.action) {
+                (Visited::Runs(flagging), _) => {
+                    for Alike { uids, old, new } in flagging.changed {
+                        advance.count_keywords(
+                            mailbox,
+                            (&old.flags, &new.flags),
+                            uids.len() as u64,
+                        );
+                    }
+                }
+                (
+                    Visited::Message(_, entry),
+                    Action::Store {
+                        edit,
+                        unchanged_since,
+                    },
+                ) => {
+                    pages.charge(edit.work());
+                    if let Some(new) = edit.apply(&entry.flags)
+                        && !conflicts(entry.modseq, *unchanged_since)
+                    {
+                        flags::check_size(&new)?;
+                        advance.count_keywords(mailbox, (&entry.flags, &new), 1);
+                    }
+                }
+                (Visited::Message(_, entry), _) => {
+                    let charge = Charge {
+                        mail_bytes: entry.bytes,
+                        overhead_bytes: entry.overhead_bytes(),
+                    };
+                    advance.surveyed = advance.surveyed.plus(charge);
+                    // A copy shares its body with the original.
+                    advance.disk_bytes += charge.overhead_bytes;
+                }
             }
-            advance.surveyed = advance.surveyed.plus(charge);
             mailbox.require_room(advance.surveyed)
-        })
+        });
+        advance.next = next;
+        progress
     }
 
     fn apply(
@@ -258,15 +305,34 @@ impl Plan {
                 _ => None,
             },
         };
-        let progress = self.visit(pages, mailbox, &mut advance.next, |pages, uid, entry| {
-            edits.apply(pages, &self.action, uid, entry, &mut advance.conflicts)
-        })?;
+        let progress = self.visit(
+            pages,
+            mailbox,
+            &mut advance.next,
+            |pages, visited| match visited {
+                Visited::Message(uid, entry) => {
+                    edits.apply(pages, &self.action, uid, entry, &mut advance.conflicts)
+                }
+                Visited::Runs(flagging) => {
+                    advance.conflicts.extend(flagging.conflicts);
+                    (flagging.changed.into_iter()).try_for_each(|it| {
+                        edits.source.set_run_flags(pages, &it.uids, &it.old, it.new)
+                    })
+                }
+            },
+        )?;
         for edit in [edits.source].into_iter().chain(edits.target) {
             edit.finish(pages, &mut mailbox.header)?;
         }
         mailbox.save(pages)?;
         Ok(progress)
     }
+}
+
+enum Visited {
+    Message(Uid, Entry),
+    /// All of a STORE's messages in one chunk.
+    Runs(Flagging),
 }
 
 struct Edits {
@@ -291,7 +357,7 @@ impl Edits {
                 unchanged_since,
             } => {
                 pages.charge(edit.work());
-                if conflicts(&entry, *unchanged_since) {
+                if conflicts(entry.modseq, *unchanged_since) {
                     conflicting.insert(uid.0);
                 } else if let Some(flags) = edit.apply(&entry.flags) {
                     pages.charge(CHANGE_WORK);
@@ -315,8 +381,4 @@ impl Edits {
         }
         Ok(())
     }
-}
-
-fn conflicts(entry: &Entry, unchanged_since: Option<ModSeq>) -> bool {
-    unchanged_since.is_some_and(|since| entry.modseq > since)
 }

@@ -6,6 +6,7 @@
 
 pub(crate) mod batch;
 pub(crate) mod bulk;
+pub(crate) mod flagging;
 pub(crate) mod removal;
 pub(crate) mod renaming;
 

@@ -56,7 +56,7 @@ impl Mailbox<'_> {
             return Ok(Answer::Messages { messages, next });
         }
         messages.reserve(candidates.len().min(LIKELY_MOST_MESSAGES) as usize);
-        let mut rows = Rows::new(self.tree()?, &folder);
+        let mut rows = Rows::new(self.tree()?, &folder).salvaging(self.is_salvaged);
         let mut structures = Finder::new(self.tree()?);
         let mut misses = Misses::new(pages);
         let pages = &mut Meter::new(&mut misses);

@@ -11,7 +11,9 @@
 //! 4, folder u32                      keywords that have been used
 //! 5, folder u32, modseq u64, 0 u32   runs of UIDs that were expunged
 //! 6, 0 or 1                          a long change's intent, and how far it has got
-//! 7, folder u32, modseq u64, uid u32 (empty) each message, by its last change
+//! 6, 2, folder u32, group u32        ChunkGroup
+//! 6, 3, folder u32, chunk u32        FlagChunk
+//! 7, folder u32, modseq u64, uid u32 (empty) each message by its last change, unless there are runs
 //! 8, folder u32, uid u32             Entry
 //! 9, stored id u64, 0                StoredMessage
 //! 9, stored id u64, 1 or 2, ...      large values: its structure, and its last piece
@@ -46,6 +48,8 @@ const MARKS: u8 = 3;
 const KEYWORDS: u8 = 4;
 pub(crate) const INTENT: &[u8] = &[6, 0];
 pub(crate) const ADVANCE: &[u8] = &[6, 1];
+const CHUNK_GROUP: &[u8] = &[6, 2];
+const FLAG_CHUNK: &[u8] = &[6, 3];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
@@ -140,6 +144,18 @@ pub(crate) fn parse_chunk(key: &[u8]) -> Result<u32> {
     Ok(u32::from_be_bytes(tail(key)?.1))
 }
 
+pub(crate) fn chunk_group(folder: FolderId, group: u32) -> Key {
+    join(&[CHUNK_GROUP, &folder.0.to_be_bytes(), &group.to_be_bytes()])
+}
+
+pub(crate) fn flag_chunk(folder: FolderId, chunk: u32) -> Key {
+    join(&[FLAG_CHUNK, &folder.0.to_be_bytes(), &chunk.to_be_bytes()])
+}
+
+pub(crate) fn flag_chunks(folder: FolderId) -> KeyRange {
+    KeyRange::prefix(&join(&[FLAG_CHUNK, &folder.0.to_be_bytes()]))
+}
+
 pub(crate) fn keywords(folder: FolderId) -> Key {
     of_folder(KEYWORDS, folder, &[])
 }
@@ -177,9 +193,17 @@ pub(crate) fn entries(folder: FolderId) -> KeyRange {
 }
 
 /// All that a folder has, but for its name, its entries and their index.
-pub(crate) fn records_of(folder: FolderId) -> [KeyRange; 4] {
-    [MARKS, KEYWORDS, ChangeList::Expunges as u8, FOLDER]
-        .map(|tag| KeyRange::prefix(&of_folder(tag, folder, &[])))
+pub(crate) fn records_of(folder: FolderId) -> [KeyRange; 6] {
+    let expunges = &[ChangeList::Expunges as u8];
+    [
+        &[MARKS],
+        &[KEYWORDS],
+        expunges,
+        CHUNK_GROUP,
+        FLAG_CHUNK,
+        &[FOLDER],
+    ]
+    .map(|kind| KeyRange::prefix(&join(&[kind, &folder.0.to_be_bytes()])))
 }
 
 pub(crate) fn stored(id: StoredId, part: Part) -> Key {
@@ -196,6 +220,11 @@ pub(crate) mod every {
 
     pub fn stored() -> KeyRange {
         KeyRange::prefix(&[super::STORED])
+    }
+
+    /// After its first two bytes, each key has the folder's id.
+    pub fn part_of_runs() -> [KeyRange; 2] {
+        [super::CHUNK_GROUP, super::FLAG_CHUNK].map(KeyRange::prefix)
     }
 
     /// What belongs to a folder. After its first byte, each key has the folder's id.

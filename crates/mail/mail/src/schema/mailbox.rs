@@ -12,6 +12,7 @@ use crate::{Uid, UidValidity, UploadId, Uses};
 pub(crate) struct StoredId(pub u64);
 
 /// A message in a folder. It is all that a listing needs. `rows` has its layout.
+/// Its stored MODSEQ and flags may be out of date, so read it with `folder::rows`.
 #[derive(Clone)]
 pub(crate) struct Entry {
     pub modseq: ModSeq,
@@ -75,6 +76,10 @@ record! {
         16 => skips: Skips,
         /// What a rename gave it in place of its id.
         17 => raised_validity: Option<UidValidity>,
+        /// Level 3. Its flags and MODSEQs are in runs, and not in its entries and their index.
+        18 => has_runs: bool,
+        /// Level 3. While it is converted, so many chunks have runs as well.
+        19 => converted_chunks: u32,
     }
 
     /// How much of the count of skips a folder has heeded.

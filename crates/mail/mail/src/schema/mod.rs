@@ -5,6 +5,7 @@
 //! the `graveyard` of deleted accounts, and the `ledger` of lost pages. Each account's mail is in a
 //! tree of its own, which is laid out in `keys`.
 
+mod flag_runs;
 #[cfg(feature = "testing")]
 pub(crate) mod fuzzing;
 pub(crate) mod keys;
@@ -25,6 +26,7 @@ mod tests;
 mod untagged;
 mod values;
 
+pub(crate) use flag_runs::*;
 pub(crate) use mailbox::*;
 pub(crate) use moved_in::*;
 pub(crate) use outbox::*;

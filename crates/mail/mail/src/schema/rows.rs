@@ -62,7 +62,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn write(out: &mut Vec<u8>, values: impl Serialize) {
+pub(super) fn write(out: &mut Vec<u8>, values: impl Serialize) {
     *out = postcard::to_extend(&values, std::mem::take(out)).expect("a Vec takes any bytes");
 }
 

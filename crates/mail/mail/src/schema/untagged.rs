@@ -233,6 +233,8 @@ layouts! {
         origin: from.held(Reader::origin)?,
         skips: from.last(Reader::skips)?.unwrap_or_default(),
         raised_validity: from.last(|from| from.take().map(UidValidity))?,
+        has_runs: false,
+        converted_chunks: 0,
     };
     StoredMessage = |from| Self {
         references: from.take()?,

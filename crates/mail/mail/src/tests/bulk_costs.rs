@@ -1,0 +1,82 @@
+//! What changes of a whole folder cost at each level, with no page in the cache. `--nocapture`
+//! prints the table, and `MESSAGES` sets the folder's size.
+
+use std::time::Instant;
+
+use candor_store::WritePages;
+use candor_tree::Progress;
+
+use super::support::*;
+use crate::*;
+
+#[derive(Debug, Default)]
+struct Cost {
+    steps: u64,
+    attempts: u64,
+    log_kilobytes: u64,
+    /// Inside the jobs. It is only printed.
+    micros: u128,
+}
+
+fn cost(lone: &mut Lone, change: Change) -> Cost {
+    lone.restart(CACHE_BYTES);
+    let (now, start) = (lone.time(), lone.store.end().position);
+    let call = lone.new_call(ANN, Operation::Change(change.clone()));
+    let (mut cost, mut is_done) = (Cost::default(), false);
+    while !is_done {
+        let step = |pages: &mut dyn WritePages| {
+            let began = Instant::now();
+            let is_done = match cost.steps {
+                0 => request::change(pages, &call, &change, now, Stride::USUAL, false)
+                    .map(|reply| reply.is_some()),
+                _ => request::resume(pages, &call.request.account, Stride::USUAL)
+                    .map(|progress| progress == Progress::Done),
+            };
+            cost.attempts += 1;
+            cost.micros += began.elapsed().as_micros();
+            is_done
+        };
+        is_done = lone.write(step).unwrap();
+        cost.steps += 1;
+    }
+    cost.log_kilobytes = (lone.store.end().position - start) / 1000;
+    cost
+}
+
+fn costs(level: u64, messages: u32) -> [Cost; 7] {
+    let (mut lone, inbox) = Lone::with_accounts_at(level, CACHE_BYTES);
+    let mail = append(NewMessage {
+        prefix: text(1, 150),
+        structure: text(2, 400),
+        ..message(20)
+    });
+    (0..messages).for_each(|_| _ = lone.must(ANN, mail.clone()));
+    lone.must(ANN, create_folder("Copies"));
+    lone.must(ANN, create_folder("Trash"));
+    let (folder, all) = (lone.open(ANN, "Trash").folder.id, || set(EVERY));
+    let junk = flags(0, &["$Junk"]);
+    [
+        ("STORE a flag", add(inbox, all(), Flags::SEEN)),
+        ("STORE a keyword", store(inbox, all(), FlagEdit::Add, junk)),
+        ("COPY", copy(inbox, all(), "Copies", false)),
+        ("DELETE the copies", delete_folder("Copies")),
+        ("MOVE", copy(inbox, all(), "Trash", true)),
+        ("STORE again", add(folder, all(), Flags::DELETED)),
+        ("EXPUNGE", Change::Expunge { folder, uids: None }),
+    ]
+    .map(|(name, change)| {
+        let cost = cost(&mut lone, change);
+        println!("level {level}, {name:18} {cost:?}");
+        cost
+    })
+}
+
+#[test]
+fn a_store_of_a_whole_folder_is_one_step() {
+    let messages = std::env::var("MESSAGES").map_or(20_000, |it| it.parse().unwrap());
+    let [_, [flag, ..]] = [2, 3].map(|level| costs(level, messages));
+    assert!(
+        flag.steps <= u64::from(messages.div_ceil(60_000)),
+        "{flag:?}"
+    );
+}
