@@ -54,7 +54,7 @@ impl FolderEdit {
         self.folder.recent = increase(self.folder.recent, 1)?;
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(&[uid.0], None, Some(&entry.flags))?;
-        self.put(pages, uid, entry)?;
+        self.put(pages, uid, entry, records::insert)?;
         Ok(uid)
     }
 
@@ -71,7 +71,7 @@ impl FolderEdit {
         (self.folder.first_recent, self.folder.recent) = (self.folder.uid_next, 0);
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(&[uid.0], None, Some(&entry.flags))?;
-        self.put(pages, uid, entry)
+        self.put(pages, uid, entry, records::insert)
     }
 
     /// For a closed folder, which keeps no record of expunges.
@@ -89,7 +89,7 @@ impl FolderEdit {
         self.note(&[uid.0], Some(&old.flags), Some(&flags))?;
         self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
         self.unindex(pages, uid, &old)?;
-        self.put(pages, uid, Entry { flags, ..old })
+        self.put(pages, uid, Entry { flags, ..old }, records::put)
     }
 
     /// The same for messages of one chunk, in a folder that has runs. Their entries stay as they are,
@@ -149,7 +149,12 @@ impl FolderEdit {
             self.remember_keywords(pages, spare_bytes)?;
         }
         header.recount(&self.before, &self.folder)?;
-        self.folder.save(pages, self.tree)
+        self.folder.save(pages, self.tree)?;
+        // A head takes a page, which a full disk keeps for better uses.
+        if self.folder.has_runs && pages.growth_limit().is_some() {
+            self.tree.ensure_head(pages, keys::HEAD_BOUND)?;
+        }
+        Ok(())
     }
 
     fn note(&mut self, uids: &[u32], old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
@@ -166,14 +171,20 @@ impl FolderEdit {
         Ok(())
     }
 
-    fn put(&mut self, pages: &mut dyn WritePages, uid: Uid, mut entry: Entry) -> Result<()> {
+    fn put(
+        &mut self,
+        pages: &mut dyn WritePages,
+        uid: Uid,
+        mut entry: Entry,
+        write: fn(&mut dyn WritePages, Tree, &[u8], &Entry) -> Result<()>,
+    ) -> Result<()> {
         entry.modseq = self.modseq;
         self.folder.overhead_bytes = increase(self.folder.overhead_bytes, entry.overhead_bytes())?;
         if !self.folder.has_runs {
             self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
         }
         self.set_run(pages, &[uid.0], Some(RunFlags::of(&entry.flags)))?;
-        records::put(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
+        write(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
         self.keywords.extend(entry.flags.keywords);
         Ok(())
     }

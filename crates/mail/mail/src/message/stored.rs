@@ -31,7 +31,7 @@ pub(crate) fn create(
         uploaded: message.uploaded,
         blocks: message.blocks.clone(),
     };
-    records::put(pages, tree, &keys::stored(id, Part::Record), &stored)?;
+    records::insert(pages, tree, &keys::stored(id, Part::Record), &stored)?;
     let key = keys::stored(id, Part::Structure);
     write_value(pages, Value::new(tree, &key), &message.structure)?;
     let key = keys::stored(id, Part::LastPiece);
@@ -129,7 +129,7 @@ fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result
     match bytes.len() {
         0 => {}
         // This stays off the database's list of drafts, which all mailboxes share.
-        1..=CHUNK_BYTES => value.put(pages, bytes)?,
+        1..=CHUNK_BYTES => value.create(pages, bytes)?,
         length => {
             uploads::write_chunks(pages, value, 0, bytes, 0)?;
             value.finish(pages, length as u64)?;

@@ -53,6 +53,8 @@ const FLAG_CHUNK: &[u8] = &[6, 3];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
+/// Keys that start lower are put in the tree's head, if it has one: all that a delivery or a STORE writes.
+pub(crate) const HEAD_BOUND: u8 = 12;
 pub(crate) const SCRIPTS: &[u8] = &[20];
 const SENDING: u8 = 21;
 pub(crate) const OUTBOX: u8 = 22;

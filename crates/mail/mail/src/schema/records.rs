@@ -133,9 +133,19 @@ pub(crate) fn put(
     key: &[u8],
     record: &impl Stored,
 ) -> Result<()> {
+    free_spilled(pages, tree, key)?;
+    insert(pages, tree, key, record)
+}
+
+/// Like [`put`], for a key that holds nothing. If the tree's head takes it, no leaf is read.
+pub(crate) fn insert(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    key: &[u8],
+    record: &impl Stored,
+) -> Result<()> {
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     record.encode(&mut bytes);
-    free_spilled(pages, tree, key)?;
     if bytes.len() <= MAX_INLINE_BYTES {
         return Ok(tree.put(pages, key, &bytes)?);
     }
