@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use candor_store::{PAYLOAD_BYTES, WritePages};
-use candor_tree::{Key, Tree};
+use candor_tree::{Key, KeyRange, Tree};
 
 use crate::account::limits::{self, MAX_HINT_BYTES};
 use crate::folder::expunges;
@@ -113,6 +113,36 @@ impl FolderEdit {
 
     /// In ascending order of UID. The stored message is the caller's to release.
     pub fn remove(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
+        self.take_out(pages, uid, old)?;
+        records::delete(pages, self.tree, &keys::entry(self.folder.id, uid))
+    }
+
+    /// The same for many. Adjacent entries go together.
+    pub fn remove_all(&mut self, pages: &mut dyn WritePages, rows: &[(Uid, Entry)]) -> Result<()> {
+        // An entry with long keywords may have pages of its own.
+        let go_together = |(a, first): &(Uid, Entry), (b, second): &(Uid, Entry)| {
+            a.0 + 1 == b.0
+                && [first, second]
+                    .iter()
+                    .all(|it| RunFlags::can_hold(&it.flags))
+        };
+        for adjacent in rows.chunk_by(go_together) {
+            let [(first, _), .., (last, _)] = adjacent else {
+                self.remove(pages, adjacent[0].0, &adjacent[0].1)?;
+                continue;
+            };
+            (adjacent.iter()).try_for_each(|(uid, old)| self.take_out(pages, *uid, old))?;
+            let [start, end] = [first, last].map(|&uid| keys::entry(self.folder.id, uid));
+            _ = (self.tree).delete_range(
+                pages,
+                KeyRange::new(&start[..]..=&end[..]),
+                usize::MAX,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn take_out(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
         self.folder.bytes = reduce(self.folder.bytes, old.bytes)?;
         self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
         let is_recent = uid >= self.folder.first_recent;
@@ -120,8 +150,7 @@ impl FolderEdit {
         self.note(&[uid.0], Some(&old.flags), None)?;
         self.expunged.push(uid.0);
         self.unindex(pages, uid, old)?;
-        self.set_run(pages, &[uid.0], None)?;
-        records::delete(pages, self.tree, &keys::entry(self.folder.id, uid))
+        self.set_run(pages, &[uid.0], None)
     }
 
     pub fn finish(mut self, pages: &mut dyn WritePages, header: &mut Header) -> Result<()> {
@@ -132,7 +161,7 @@ impl FolderEdit {
             return Ok(());
         }
         for (mark, uids) in Mark::EACH.into_iter().zip(&mut self.flipped) {
-            marks::flip(pages, self.tree, self.folder.id, mark, uids)?;
+            marks::flip(pages, self.tree, &self.folder, mark, uids)?;
         }
         let spare_bytes = MAX_HINT_BYTES.saturating_sub(header.hint_bytes);
         expunges::record(

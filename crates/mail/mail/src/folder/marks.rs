@@ -1,6 +1,6 @@
 //! A folder's sets of present, unseen and deleted UIDs.
 //!
-//! A set is cut into chunks of [`CHUNK_UIDS`], and only chunks with members are stored. A chunk is
+//! A set is cut into chunks of [`CHUNK_UIDS`], and a chunk without members need not be stored. A chunk is
 //! the *edges* at which membership changes, as little-endian u16s. One with too many is a plain
 //! bitmap instead, known by its length. So one message changes a few bytes of one chunk.
 
@@ -12,7 +12,7 @@ use candor_tree::{KeyRange, Tree};
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
 use crate::schema::{FolderState, keys};
-use crate::{Flags, FolderId, Uid, UidSet};
+use crate::{Flags, Uid, UidSet};
 
 pub(crate) const ALL: RangeInclusive<u32> = 0..=u32::MAX;
 const CHUNK_UIDS: u32 = 8192;
@@ -101,10 +101,11 @@ impl Mailbox<'_> {
             cursor = cursor.exhaustive();
         }
         let mut span = Span::default();
-        for _ in 0..max_chunks {
-            let Some((key, stored)) = cursor.next(pages)? else {
-                break;
-            };
+        let mut chunks_left = max_chunks;
+        while chunks_left > 0
+            && let Some((key, stored)) = cursor.next(pages)?
+        {
+            chunks_left -= usize::from(!stored.is_empty());
             let base = keys::parse_chunk(key)?.checked_mul(CHUNK_UIDS);
             let base = base.ok_or_else(malformed)?;
             if stored.len() == BITMAP_BYTES {
@@ -129,19 +130,24 @@ impl Mailbox<'_> {
 pub(crate) fn flip(
     pages: &mut dyn WritePages,
     tree: Tree,
-    folder: FolderId,
+    folder: &FolderState,
     mark: Mark,
     uids: &mut [u32],
 ) -> Result<()> {
     uids.sort_unstable();
     for uids in uids.chunk_by(|a, b| a / CHUNK_UIDS == b / CHUNK_UIDS) {
-        let key = keys::marks(folder, mark, uids[0] / CHUNK_UIDS);
+        let chunk = uids[0] / CHUNK_UIDS;
+        let key = keys::marks(folder.id, mark, chunk);
+        // The next arrival needs it again, and deleting it would take a read beyond the tree's head.
+        let is_kept = folder.has_runs
+            && matches!(mark, Mark::Unseen)
+            && chunk == folder.uid_next.0 / CHUNK_UIDS;
         let mut bitmap = decode(tree.get(pages, &key)?.unwrap_or_default())?;
         for bit in uids.iter().map(|uid| (uid % CHUNK_UIDS) as usize) {
             bitmap[bit / 8] ^= 1 << (bit % 8);
         }
         match encode(&bitmap).as_slice() {
-            [] => _ = tree.delete(pages, &key)?,
+            [] if !is_kept => _ = tree.delete(pages, &key)?,
             stored => tree.put(pages, &key, stored)?,
         }
     }

@@ -57,6 +57,10 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
         self.work += work;
     }
 
+    pub fn work_left(&self) -> usize {
+        self.stride.0.saturating_sub(self.work)
+    }
+
     pub fn is_spent(&self) -> bool {
         self.work >= self.stride.0
             || self.touched.len() >= MAX_TOUCHED_PAGES

@@ -18,6 +18,17 @@ impl<'p> Misses<'p> {
         Self { pages, missed }
     }
 
+    pub fn count(&self) -> usize {
+        self.missed.len()
+    }
+
+    /// For a job that is interrupted already.
+    pub fn prefetch_missed(self) {
+        self.missed
+            .into_iter()
+            .for_each(|page| self.pages.prefetch(page));
+    }
+
     /// Interrupts the job if any read was passed over.
     pub fn wait(self) -> Result<()> {
         if self.missed.is_empty() {

@@ -12,13 +12,13 @@ use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::marks::{self, Mark};
-use crate::folder::rows::Rows;
+
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::long_change::flagging::{Alike, Flagging, conflicts};
-use crate::message::flags;
-use crate::message::stored;
-use crate::schema::{Action, Advance, Charge, Edit, Entry, FlagChunk, FolderState, Plan};
+use crate::long_change::flagging::{Alike, conflicts};
+use crate::long_change::visit::{self, Visited};
+use crate::message::{adjacent, flags};
+use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan};
 use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
@@ -195,48 +195,6 @@ impl Plan {
         })
     }
 
-    /// Visits the messages from `next` on, and leaves it at the first that was not visited.
-    fn visit(
-        &self,
-        pages: &mut WriteMeter,
-        mailbox: &Mailbox,
-        next: &mut Uid,
-        mut visit: impl FnMut(&mut WriteMeter, Visited) -> Result<()>,
-    ) -> Result<Progress> {
-        let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
-        // The last chunk for which the runs were not enough.
-        let mut by_entries = None;
-        while let Some(uid) = self.uids.range(next.0..).next().map(Uid) {
-            *next = uid;
-            if pages.is_spent() {
-                return Ok(Progress::More);
-            }
-            let (mut rows, number) = (Rows::new(tree, &folder), FlagChunk::number_of(uid));
-            if let Action::Store {
-                edit,
-                unchanged_since,
-            } = &self.action
-                && folder.has_runs
-                && by_entries != Some(number)
-            {
-                let last = *FlagChunk::uids_of(number).end();
-                let (chunk, uids) = (rows.chunk(pages, number)?, self.uids.range(uid.0..=last));
-                if let Some(flagging) = Flagging::of(chunk, uids, edit, *unchanged_since)? {
-                    pages.charge(CHANGE_WORK + flagging.work);
-                    visit(pages, Visited::Runs(flagging))?;
-                    *next = Uid(last.saturating_add(1));
-                    continue;
-                }
-                by_entries = Some(number);
-            }
-            let entry = rows.require(pages, uid)?;
-            pages.charge(entry.work());
-            visit(pages, Visited::Message(uid, entry))?;
-            *next = Uid(uid.0.saturating_add(1));
-        }
-        Ok(Progress::Done)
-    }
-
     fn survey(
         &self,
         pages: &mut WriteMeter,
@@ -245,9 +203,9 @@ impl Plan {
     ) -> Result<Progress> {
         let mut next = advance.next;
         let progress = self.visit(pages, mailbox, &mut next, |pages, visited| {
-            match (visited, &self.action) {
-                (Visited::Runs(flagging), _) => {
-                    for Alike { uids, old, new } in flagging.changed {
+            match visited {
+                Visited::Runs(flagging) => {
+                    for Alike { uids, old, new } in &flagging.changed {
                         advance.count_keywords(
                             mailbox,
                             (&old.flags, &new.flags),
@@ -255,35 +213,48 @@ impl Plan {
                         );
                     }
                 }
-                (
-                    Visited::Message(_, entry),
-                    Action::Store {
-                        edit,
-                        unchanged_since,
-                    },
-                ) => {
-                    pages.charge(edit.work());
-                    if let Some(new) = edit.apply(&entry.flags)
-                        && !conflicts(entry.modseq, *unchanged_since)
-                    {
-                        flags::check_size(&new)?;
-                        advance.count_keywords(mailbox, (&entry.flags, &new), 1);
-                    }
-                }
-                (Visited::Message(_, entry), _) => {
-                    let charge = Charge {
-                        mail_bytes: entry.bytes,
-                        overhead_bytes: entry.overhead_bytes(),
-                    };
-                    advance.surveyed = advance.surveyed.plus(charge);
-                    // A copy shares its body with the original.
-                    advance.disk_bytes += charge.overhead_bytes;
+                Visited::Rows(rows) => {
+                    (rows.iter()).try_for_each(|(_, entry)| {
+                        self.survey_entry(pages, mailbox, entry, advance)
+                    })?;
                 }
             }
             mailbox.require_room(advance.surveyed)
         });
         advance.next = next;
+        self.gather(&progress, pages, mailbox.tree()?, advance);
         progress
+    }
+
+    fn survey_entry(
+        &self,
+        pages: &mut WriteMeter,
+        mailbox: &Mailbox,
+        entry: &Entry,
+        advance: &mut Advance,
+    ) -> Result<()> {
+        if let Action::Store {
+            edit,
+            unchanged_since,
+        } = &self.action
+        {
+            pages.charge(edit.work());
+            if let Some(new) = edit.apply(&entry.flags)
+                && !conflicts(entry.modseq, *unchanged_since)
+            {
+                flags::check_size(&new)?;
+                advance.count_keywords(mailbox, (&entry.flags, &new), 1);
+            }
+        } else {
+            let charge = Charge {
+                mail_bytes: entry.bytes,
+                overhead_bytes: entry.overhead_bytes(),
+            };
+            advance.surveyed = advance.surveyed.plus(charge);
+            // A copy shares its body with the original.
+            advance.disk_bytes += charge.overhead_bytes;
+        }
+        Ok(())
     }
 
     fn apply(
@@ -298,6 +269,7 @@ impl Plan {
             folder.map(|folder| FolderEdit::new(tree, folder, modseq))
         };
         let mut edits = Edits {
+            plan: self,
             tree,
             source: edit(self.folder, self.modseq)?,
             target: match self.action {
@@ -310,17 +282,17 @@ impl Plan {
             mailbox,
             &mut advance.next,
             |pages, visited| match visited {
-                Visited::Message(uid, entry) => {
-                    edits.apply(pages, &self.action, uid, entry, &mut advance.conflicts)
-                }
+                Visited::Rows(rows) => edits.apply(pages, rows, &mut advance.conflicts),
                 Visited::Runs(flagging) => {
-                    advance.conflicts.extend(flagging.conflicts);
-                    (flagging.changed.into_iter()).try_for_each(|it| {
+                    advance.conflicts.extend(&flagging.conflicts);
+                    (flagging.changed.drain(..)).try_for_each(|it| {
                         edits.source.set_run_flags(pages, &it.uids, &it.old, it.new)
                     })
                 }
             },
-        )?;
+        );
+        self.gather(&progress, pages, tree, advance);
+        let progress = progress?;
         for edit in [edits.source].into_iter().chain(edits.target) {
             edit.finish(pages, &mut mailbox.header)?;
         }
@@ -329,56 +301,55 @@ impl Plan {
     }
 }
 
-enum Visited {
-    Message(Uid, Entry),
-    /// All of a STORE's messages in one chunk.
-    Runs(Flagging),
-}
-
-struct Edits {
+struct Edits<'p> {
+    plan: &'p Plan,
     tree: Tree,
     source: FolderEdit,
     /// Absent unless messages go to another folder.
     target: Option<FolderEdit>,
 }
 
-impl Edits {
+impl Edits<'_> {
+    /// Takes the rows that it has not got to off the list.
     fn apply(
         &mut self,
         pages: &mut WriteMeter,
-        action: &Action,
-        uid: Uid,
-        entry: Entry,
+        rows: &mut Vec<(Uid, Entry)>,
         conflicting: &mut UidSet,
     ) -> Result<()> {
-        match action {
+        let stored = Vec::from_iter(rows.iter().map(|(_, entry)| entry.stored));
+        match &self.plan.action {
             Action::Store {
                 edit,
                 unchanged_since,
             } => {
-                pages.charge(edit.work());
-                if conflicts(entry.modseq, *unchanged_since) {
-                    conflicting.insert(uid.0);
-                } else if let Some(flags) = edit.apply(&entry.flags) {
-                    pages.charge(CHANGE_WORK);
-                    self.source.set_flags(pages, uid, entry, flags)?;
+                for (uid, entry) in &*rows {
+                    pages.charge(edit.work());
+                    if conflicts(entry.modseq, *unchanged_since) {
+                        conflicting.insert(uid.0);
+                    } else if let Some(flags) = edit.apply(&entry.flags) {
+                        pages.charge(CHANGE_WORK);
+                        self.source.set_flags(pages, *uid, entry.clone(), flags)?;
+                    }
                 }
+                return Ok(());
             }
             Action::Copy { remove, .. } => {
-                pages.charge(CHANGE_WORK);
                 match remove {
-                    true => self.source.remove(pages, uid, &entry)?,
-                    false => stored::share(pages, self.tree, entry.stored)?,
+                    true => self.source.remove_all(pages, rows)?,
+                    false => rows.truncate(adjacent::share(pages, self.tree, &stored)?),
                 }
                 let target = self.target.as_mut().unwrap_or(&mut self.source);
-                target.add(pages, entry)?;
+                for (_, entry) in &*rows {
+                    target.add(pages, entry.clone())?;
+                }
             }
             Action::Expunge => {
-                pages.charge(CHANGE_WORK);
-                self.source.remove(pages, uid, &entry)?;
-                stored::release(pages, self.tree, entry.stored)?;
+                rows.truncate(adjacent::release(pages, self.tree, &stored)?);
+                self.source.remove_all(pages, rows)?;
             }
         }
+        pages.charge(visit::change_work(rows.len()));
         Ok(())
     }
 }

@@ -6,9 +6,11 @@
 
 pub(crate) mod batch;
 pub(crate) mod bulk;
-pub(crate) mod flagging;
+mod flagging;
+mod gathering;
 pub(crate) mod removal;
 pub(crate) mod renaming;
+mod visit;
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Progress, Tree};

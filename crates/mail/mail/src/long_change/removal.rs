@@ -2,14 +2,16 @@
 
 use candor_store::WritePages;
 use candor_store::sabotage::Sabotage;
-use candor_tree::{Progress, Tree};
+use candor_tree::{Finder, KeyRange, Progress, Tree};
 
 use crate::account::mailbox::Mailbox;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::message::stored;
+use crate::long_change::gathering::{self, Needs};
+use crate::long_change::visit;
+use crate::message::adjacent;
 use crate::schema::keys::{self, NameList};
-use crate::schema::{Entry, FolderState, Past, Task, records};
+use crate::schema::{Entry, FolderState, Past, RunFlags, Task, records};
 use crate::{FolderId, INBOX, Refusal, canonical_name};
 
 /// Keys of the index that go together. They fill less than a leaf.
@@ -44,14 +46,25 @@ impl Mailbox<'_> {
 
 /// It reads no body, and frees only those that have no copy in another folder.
 pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Result<Progress> {
-    while let Some(key) = records::first_key(pages, tree, keys::entries(folder))? {
+    loop {
+        let most = visit::most_rows(pages);
+        let keys @ [first, ..] = &records::keys(pages, tree, keys::entries(folder), most)?[..]
+        else {
+            break;
+        };
         if pages.is_spent() {
             return Ok(Progress::More);
         }
-        let entry: Entry = records::require(pages, tree, &key)?;
-        pages.charge(entry.work() + CHANGE_WORK);
-        stored::release(pages, tree, entry.stored)?;
-        records::delete_listed(pages, tree, &key)?;
+        let (first, freed) = (keys::parse_uid(first)?, free_entries(pages, tree, keys));
+        let next_from = |uid: u32| Some(uid.max(first.0));
+        gathering::after_miss(
+            &freed,
+            pages,
+            (tree, folder),
+            Needs::EntryAndRecord,
+            next_from,
+        );
+        freed?;
     }
     let index = keys::ChangeList::Changes.after(folder, Default::default());
     while tree
@@ -74,4 +87,24 @@ pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
         }
     }
     Ok(Progress::Done)
+}
+
+/// Frees the first of these entries at least.
+fn free_entries(pages: &mut WriteMeter, tree: Tree, keys: &[Vec<u8>]) -> Result<()> {
+    let (mut finder, mut stored) = (Finder::new(tree), Vec::new());
+    for key in keys {
+        let entry = records::get_near::<Entry>(pages, &mut finder, key)?;
+        let entry = entry.ok_or_else(|| Stop::broken("a key is out of order"))?;
+        pages.charge(entry.work());
+        stored.push(entry.stored);
+        if !RunFlags::can_hold(&entry.flags) {
+            break;
+        }
+    }
+    let freed = adjacent::release(pages, tree, &stored)?;
+    pages.charge(visit::change_work(freed));
+    // Only the last can have pages of its own.
+    let (first, last) = (&keys[0][..], &keys[freed - 1][..]);
+    _ = tree.delete_range(pages, KeyRange::new(first..last), usize::MAX)?;
+    records::delete_listed(pages, tree, last)
 }

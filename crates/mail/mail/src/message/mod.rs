@@ -1,5 +1,6 @@
 //! Single messages: saving, flagging and reading them.
 
+pub(crate) mod adjacent;
 pub(crate) mod append;
 pub(crate) mod fetch;
 pub(crate) mod filing;

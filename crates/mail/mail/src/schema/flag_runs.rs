@@ -19,6 +19,8 @@ pub(crate) const CHUNK_UIDS: u32 = 128;
 pub(crate) const GROUP_CHUNKS: u32 = 128;
 /// Longer lists stay in their messages' entries, which bounds a chunk.
 const MAX_KEYWORD_BYTES: usize = 128;
+/// A chunk is padded with zeros to a multiple of this. Most changes then leave it where it is on its page.
+const PADDED_BYTES: usize = 32;
 const VERSION: u8 = 1;
 
 /// As much of a message's flags as a run holds.
@@ -30,8 +32,12 @@ pub(crate) struct RunFlags {
 }
 
 impl RunFlags {
+    pub fn can_hold(flags: &Flags) -> bool {
+        flags.keyword_bytes() <= MAX_KEYWORD_BYTES
+    }
+
     pub fn of(flags: &Flags) -> Self {
-        let has_keywords_in_entry = flags.keyword_bytes() > MAX_KEYWORD_BYTES;
+        let has_keywords_in_entry = !Self::can_hold(flags);
         let keywords = match has_keywords_in_entry {
             true => Vec::new(),
             false => flags.keywords.clone(),
@@ -125,6 +131,7 @@ impl Stored for FlagChunk {
             )
         });
         write(out, (VERSION, Vec::from_iter(used), runs));
+        out.resize(out.len().next_multiple_of(PADDED_BYTES), 0);
     }
 
     fn decode(bytes: &[u8]) -> Decoded<Self> {
@@ -149,7 +156,8 @@ impl Stored for FlagChunk {
                 _ => return Err(Unreadable::Malformed),
             }
         }
-        (from.0.is_empty().then_some(chunk)).ok_or(Unreadable::Malformed)
+        let is_padding = from.0.iter().all(|&byte| byte == 0);
+        is_padding.then_some(chunk).ok_or(Unreadable::Malformed)
     }
 }
 

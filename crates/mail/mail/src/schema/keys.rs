@@ -212,6 +212,12 @@ pub(crate) fn stored(id: StoredId, part: Part) -> Key {
     join(&[&[STORED], &id.0.to_be_bytes()[..], &[part as u8]])
 }
 
+/// All the keys of these stored messages and those between them.
+pub(crate) fn stored_range(first: StoredId, last: StoredId) -> KeyRange {
+    let end = join(&[&[STORED], &last.0.to_be_bytes()[..], &[u8::MAX]]);
+    KeyRange::new(&stored(first, Part::Record)[..]..&end[..])
+}
+
 /// The keys of a whole mailbox that are of one kind, for a check of all of it.
 pub(crate) mod every {
     use candor_tree::KeyRange;

@@ -74,7 +74,7 @@ fn costs(level: u64, messages: u32) -> [Cost; 7] {
 #[test]
 fn a_store_of_a_whole_folder_is_one_step() {
     let messages = std::env::var("MESSAGES").map_or(20_000, |it| it.parse().unwrap());
-    let [_, [flag, ..]] = [2, 3].map(|level| costs(level, messages));
+    let [flag, ..] = costs(3, messages);
     assert!(
         flag.steps <= u64::from(messages.div_ceil(60_000)),
         "{flag:?}"

@@ -83,6 +83,16 @@ impl Chunk {
     }
 }
 
+/// For a caller that deletes the entries of finished values itself, in the same transaction.
+pub fn free_body_pages(pages: &mut (impl WritePages + ?Sized), body: &[PageId]) -> Result<()> {
+    let runs = body.chunk_by(|a, b| a.0 + 1 == b.0);
+    for run in runs.filter(|_| !Sabotage::LeakBodyPages.is_on()) {
+        let (start, length) = (run[0], run.len() as u32);
+        space::free(pages, Extent { start, length })?;
+    }
+    Ok(())
+}
+
 impl Value<'_> {
     /// The body pages that an entry names, if it is one of this value's chunks.
     pub fn pages_of_chunk(self, entry: Entry) -> Vec<PageId> {
@@ -163,9 +173,7 @@ impl Value<'_> {
         pages: &mut (impl WritePages + ?Sized),
         chunk: &Chunk,
     ) -> Result<()> {
-        for &extent in (chunk.extents.iter()).filter(|_| !Sabotage::LeakBodyPages.is_on()) {
-            space::free(pages, extent)?;
-        }
+        free_body_pages(pages, &Vec::from_iter(chunk.pages()))?;
         if !self.tree.delete(pages, &self.chunk_key(chunk.offset))? {
             return Err(malformed(self.tree.root(), "a key is out of order"));
         }

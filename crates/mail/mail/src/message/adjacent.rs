@@ -1,0 +1,120 @@
+//! Sharing and releasing many stored messages. Those whose ids follow each other lie side by side,
+//! so one scan reads them, and they are deleted leaf by leaf.
+
+use candor_store::{PageId, WritePages};
+use candor_tree::Tree;
+use candor_tree::value::{self, Value};
+
+use crate::job::meter::WriteMeter;
+use crate::job::stop::increase;
+use crate::job::{Result, Stop};
+use crate::message::stored;
+use crate::schema::keys::{self, Part};
+use crate::schema::{StoredId, StoredMessage, records};
+
+/// They may fill ten leaves.
+const MAX_SCANNED: usize = 32;
+
+/// A stored message that a scan has met.
+struct Met {
+    id: StoredId,
+    /// Absent unless its keys and `body` are all that it has.
+    record: Option<StoredMessage>,
+    body: Vec<PageId>,
+}
+
+impl Met {
+    fn is_last_reference(&self) -> bool {
+        self.record.as_ref().is_some_and(|it| it.references == 1)
+    }
+}
+
+/// Like [`stored::share`], as far as the meter allows. Returns for how many, which is not none.
+pub(crate) fn share(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> Result<usize> {
+    each_scan(pages, tree, ids, |pages, scanned| {
+        scanned.into_iter().try_for_each(|met| match met.record {
+            Some(mut record) => {
+                record.references = increase(record.references, 1)?;
+                rewrite(pages, tree, met.id, &record)
+            }
+            None => stored::share(pages, tree, met.id),
+        })
+    })
+}
+
+/// The same for [`stored::release`].
+pub(crate) fn release(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> Result<usize> {
+    each_scan(pages, tree, ids, |pages, mut scanned| {
+        let go_together = |a: &Met, b: &Met| a.is_last_reference() && b.is_last_reference();
+        for alike in scanned.chunk_by_mut(go_together) {
+            let (first, last) = (alike[0].id, alike[alike.len() - 1].id);
+            match &mut alike[0].record {
+                Some(StoredMessage { references: 1, .. }) => {
+                    let bodies = Vec::from_iter(alike.iter().flat_map(|it| &it.body).copied());
+                    value::free_body_pages(pages, &bodies)?;
+                    _ = tree.delete_range(pages, keys::stored_range(first, last), usize::MAX)?;
+                }
+                Some(record) if record.references > 1 => {
+                    record.references -= 1;
+                    rewrite(pages, tree, first, record)?;
+                }
+                _ => stored::release(pages, tree, first)?,
+            }
+        }
+        Ok(())
+    })
+}
+
+fn each_scan(
+    pages: &mut WriteMeter,
+    tree: Tree,
+    ids: &[StoredId],
+    change: impl Fn(&mut dyn WritePages, Vec<Met>) -> Result<()>,
+) -> Result<usize> {
+    let adjacent = ids.chunk_by(|a, b| a.0.checked_add(1) == Some(b.0));
+    let mut done = 0;
+    for ids in adjacent.flat_map(|ids| ids.chunks(MAX_SCANNED)) {
+        let scanned = scan(pages, tree, ids)?;
+        change(pages, scanned)?;
+        done += ids.len();
+        if pages.is_spent() {
+            break;
+        }
+    }
+    Ok(done)
+}
+
+fn scan(pages: &mut dyn WritePages, tree: Tree, ids: &[StoredId]) -> Result<Vec<Met>> {
+    let mut scanned = Vec::from_iter(ids.iter().map(|&id| Met {
+        id,
+        record: None,
+        body: Vec::new(),
+    }));
+    let mut cursor = tree.forward(keys::stored_range(ids[0], ids[ids.len() - 1]));
+    while let Some(entry @ (key, bytes)) = cursor.next(pages)? {
+        let place = u64::from_be_bytes(keys::parse_id(key)?).wrapping_sub(ids[0].0);
+        let met = scanned.get_mut(place as usize);
+        let met = met.ok_or_else(|| Stop::broken("a key is out of order"))?;
+        match keys::value_of(key) {
+            Some(value) if key.ends_with(&0u64.to_be_bytes()) => {
+                met.body
+                    .extend(Value::new(tree, value).pages_of_chunk(entry));
+            }
+            None if *key == *keys::stored(met.id, Part::Record) && !bytes.is_empty() => {
+                let record: StoredMessage = records::decode(key, bytes)?;
+                met.record = Some(record).filter(|it| it.uploaded.is_none());
+            }
+            _ => met.record = None,
+        }
+    }
+    Ok(scanned)
+}
+
+fn rewrite(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: StoredId,
+    record: &StoredMessage,
+) -> Result<()> {
+    records::insert(pages, tree, &keys::stored(id, Part::Record), record)
+}
