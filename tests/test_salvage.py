@@ -46,11 +46,14 @@ class Salvage(ClusterCase):
         session.ok("SELECT INBOX")
         for _ in range(13):
             session.ok("COPY 1:* INBOX")
-        # Only the leaf with this message's entry, and the folder's list of keywords, have the word.
-        session.ok("STORE 6000 +FLAGS (needle)")
+        # So long a keyword lies in the message's entry. Its twin goes in the folder's list of keywords.
+        session.ok(f"STORE 1 +FLAGS ({'NEEDLE' * 30})")
+        session.ok(f"STORE 6000 +FLAGS ({'needle' * 30})")
+        # These push that entry out of the head page, to its leaf.
+        session.ok(f"STORE 6001:6200 +FLAGS.SILENT ({'k' * 200})")
         self.lose_the_needle()
         # It is half made, so neither OK nor NO would be true.
-        session.socket.sendall(b"a STORE 1:* +FLAGS.SILENT (\\Seen)\r\n")
+        session.socket.sendall(f"a STORE 1:* +FLAGS.SILENT ({'w' * 200})\r\n".encode())
         self.assertRegex(session.input.read(), rb"\A(\* OK .*\n)*\* BYE \[UNAVAILABLE\] It is not known .*\n\Z")
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
@@ -60,6 +63,28 @@ class Salvage(ClusterCase):
         self.assertIn("6000", lost)
         self.assertLess(len(lost), 1000)
         self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))) + len(lost), 8192)
+
+    def test_a_lost_leaf_of_flags_costs_no_mail(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        session = self.cluster.living().imap(USER)
+        session.ok(multiappend("INBOX", [mail.message(number, 300) for number in range(2000)]))
+        session.ok("SELECT INBOX")
+        session.ok("STORE 1 +FLAGS (NEEDLE)")
+        session.ok("STORE 1000 +FLAGS (needle)")
+        # With these the runs of flags fill several leaves.
+        for uid in range(1, 2000, 8):
+            session.ok(f"STORE {uid} +FLAGS.SILENT (k{uid % 128:0>110})")
+        for name in ("A", "B"):
+            session.ok(f"CREATE {name}")
+            session.ok(f"COPY 1:999,1001:* {name}")
+        self.lose_the_needle()
+        self.assertEqual(session.run("FETCH 1000 FLAGS").status, "NO")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
+
+        result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
+        self.assertEqual(result.returncode, 3, result.stderr)
+        self.assertIn('LOST: in "INBOX", the later changes to the flags of', result.stdout)
+        self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))), 2000)
 
 
 class GivingUp(ArchiveCase):

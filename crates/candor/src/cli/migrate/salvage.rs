@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
-use candor_mail::{Change, HiddenMessage, Redirect};
+use candor_mail::{Change, HiddenMessage, ModSeq, Redirect};
 use candor_process::say;
 use candor_protocol::MailService;
 use candor_transfer::maildir::{add_to_inbox, export};
@@ -54,6 +54,8 @@ struct Readable {
     lost_folders: Vec<String>,
     /// By folder, the UIDs of which nothing else is known.
     lost_entries: BTreeMap<String, UidSet>,
+    /// By folder, how many messages have only the flags that they came with.
+    lost_flags: BTreeMap<String, usize>,
     lost_messages: BTreeMap<(String, Uid), Summary>,
 }
 
@@ -66,6 +68,7 @@ impl Salvage {
             has_lost_subscriptions: false,
             lost_folders: Vec::new(),
             lost_entries: BTreeMap::new(),
+            lost_flags: BTreeMap::new(),
             lost_messages: BTreeMap::new(),
         };
         let progress = Progress::default();
@@ -97,6 +100,11 @@ impl Salvage {
             let uids = Vec::from_iter(uids.iter().map(|it| it.to_string())).join(",");
             say(format_args!("LOST: in {folder:?}, the UIDs {uids}"));
         }
+        for (folder, messages) in &source.lost_flags {
+            say(format_args!(
+                "LOST: in {folder:?}, the later changes to the flags of {messages} messages"
+            ));
+        }
         for folder in &source.lost_folders {
             say(format_args!("LOST: the list of the messages in {folder:?}"));
         }
@@ -122,6 +130,7 @@ impl Salvage {
         if self.accept_data_loss {
             let has_lost_index = source.has_lost_subscriptions
                 || !source.lost_folders.is_empty()
+                || !source.lost_flags.is_empty()
                 || !source.lost_entries.is_empty();
             let shown = source.lost_messages.into_keys().map(|(folder, uid)| {
                 (
@@ -138,6 +147,7 @@ impl Salvage {
         }
         let is_whole = !source.has_lost_subscriptions
             && source.lost_folders.is_empty()
+            && source.lost_flags.is_empty()
             && source.lost_messages.is_empty()
             && source.lost_entries.is_empty()
             && lost_hidden.is_empty()
@@ -268,6 +278,10 @@ impl Source for Readable {
                 only_keywords: None,
             });
         };
+        let has_old_flags = |it: &&Summary| it.modseq == ModSeq::LOST;
+        if let messages @ 1.. = listing.messages.iter().filter(has_old_flags).count() {
+            self.lost_flags.insert(folder.name.clone(), messages);
+        }
         let is_lost = |uid| self.lost_messages.contains_key(&(folder.name.clone(), uid));
         listing.messages.retain(|message| !is_lost(message.uid));
         Ok(listing)

@@ -25,7 +25,7 @@ pub struct ModSeq(pub u64);
 
 impl ModSeq {
     /// Of a salvaged message whose present flags are on a lost page. No other has it.
-    pub const LOST: Self = Self(0);
+    pub const LOST: Self = Self(u64::MAX);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,7 +52,11 @@ pub(crate) fn unless_missed<T>(result: Result<T>) -> Result<Option<T>> {
 
 impl ReadPages for Misses<'_> {
     fn read(&mut self, page: PageId) -> std::result::Result<&Payload, Interrupt> {
-        (self.pages.read(page)).inspect_err(|_| _ = self.missed.insert(page))
+        (self.pages.read(page)).inspect_err(|interrupt| {
+            if *interrupt == Interrupt::Wait {
+                self.missed.insert(page);
+            }
+        })
     }
 
     fn prefetch(&mut self, page: PageId) {

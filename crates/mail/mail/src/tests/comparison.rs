@@ -53,11 +53,20 @@ struct World<'r> {
 
 #[test]
 fn the_pages_agree_with_a_plain_model() {
+    compare_at(3);
+}
+
+#[test]
+fn those_of_level_2_do_too() {
+    compare_at(2);
+}
+
+fn compare_at(level: u64) {
     let mut reached = Reached::default();
     // Reshaping empties the two folders that the sessions watch, so each seed also runs without it.
     for (seed, reshapes) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
         println!("seed {seed}, reshapes: {reshapes}");
-        let mut world = World::new(seed, &mut reached);
+        let mut world = World::new(seed, level, &mut reached);
         if seed >= 8 {
             world.grow();
         }
@@ -83,8 +92,8 @@ fn the_pages_agree_with_a_plain_model() {
 }
 
 impl<'r> World<'r> {
-    fn new(seed: u64, reached: &'r mut Reached) -> Self {
-        let (mut lone, _) = Lone::with_accounts(TINY_CACHE_BYTES);
+    fn new(seed: u64, level: u64, reached: &'r mut Reached) -> Self {
+        let (mut lone, _) = Lone::with_accounts_at(level, TINY_CACHE_BYTES);
         let (mut accounts, mut sessions) = (<[PlainAccount; 2]>::default(), Vec::new());
         for (person, who) in PEOPLE.into_iter().enumerate() {
             lone.must(who, create_folder(FOLDERS[1]));

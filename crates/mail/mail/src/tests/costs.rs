@@ -104,8 +104,11 @@ fn costs(count: u32) -> Vec<(&'static str, Cost)> {
         rounds.push(operations.map(|(name, it, watch)| (name, cost(&mut lone, it, watch))));
     }
     let median = |row: usize| {
-        rounds.sort_by_key(|round| (round[row].1.touched, round[row].1.log_bytes));
-        rounds[10][row]
+        rounds.sort_by_key(|round| round[row].1.log_bytes);
+        let log_bytes = rounds[10][row].1.log_bytes;
+        rounds.sort_by_key(|round| round[row].1.touched);
+        let (name, cost) = rounds[10][row];
+        (name, Cost { log_bytes, ..cost })
     };
     (0..11).map(median).collect()
 }
@@ -139,7 +142,8 @@ fn opening_a_fragmented_folder_loads_all_its_uids_at_once() {
     lone.expunge(ANN, folder, (1..=400_000).step_by(15).collect());
     lone.restart(CACHE_BYTES);
     let name = INBOX.to_owned();
-    lone.ask(ANN, Query::Folder { name: name.clone() }).unwrap();
+    // This loads the head, and the branches above the first leaf.
+    lone.names(ANN);
     let open = cost(&mut lone, Operation::Query(Query::Open { name }), None);
     assert!(open.touched > 8 && open.attempts == 2, "{open:?}");
 }

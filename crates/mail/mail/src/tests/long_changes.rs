@@ -12,7 +12,12 @@ fn begin(lone: &mut Lone, change: Change) -> Call {
 
 /// Runs the change to its end, in steps that each log less than 1 MiB.
 fn finish(lone: &mut Lone, change: Change) -> Answer {
-    let call = begin(lone, change);
+    let (call, start) = (
+        lone.new_call(ANN, Operation::Change(change)),
+        lone.store.end().position,
+    );
+    lone.attempt(&call).unwrap();
+    assert!(lone.store.end().position - start < 1 << 20);
     loop {
         let start = lone.store.end().position;
         let progress = lone.resume(ANN);
@@ -88,7 +93,7 @@ fn a_folder_of_a_hundred_thousand_messages_is_deleted_in_short_steps() {
 #[test]
 fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
-    lone.fill(inbox, 3000);
+    lone.fill(inbox, 200_000);
     let call = begin(&mut lone, add(inbox, set(EVERY), Flags::SEEN));
     assert_eq!(lone.resume(ANN), Progress::More);
     lone.restart(CACHE_BYTES);

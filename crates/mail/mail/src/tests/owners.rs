@@ -119,6 +119,10 @@ fn pages_of(lone: &mut Lone, tree: Tree) -> (BTreeSet<PageId>, BTreeSet<PageId>)
     listed.unwrap()
 }
 
+fn is_leaf(lone: &mut Lone, node: PageId) -> bool {
+    lone.read(|pages| Ok(pages.read(node)?[0] == 0)).unwrap()
+}
+
 fn mailbox(lone: &mut Lone, name: &str) -> Option<Owner> {
     let (address, root) = (address(name), lone.tree(name)?.root());
     Some(Owner::Mailbox { address, root })
@@ -204,12 +208,10 @@ fn the_walk_gets_past_damaged_nodes_to_the_pages_beyond() {
     let (mut lone, names) = varied_database();
     let mut expected = BTreeMap::new();
     let ann = lone.tree(ANN).unwrap();
-    let leaves = pages_of(&mut lone, ann)
-        .0
-        .into_iter()
-        .filter(|&page| page != ann.root());
+    let mut leaves = pages_of(&mut lone, ann).0;
+    leaves.retain(|&page| is_leaf(&mut lone, page));
     let owner = mailbox(&mut lone, ANN).unwrap();
-    expected.extend(leaves.map(|page| (page, owner.clone())));
+    expected.extend(leaves.into_iter().map(|page| (page, owner.clone())));
     for name in [BOB, &names[147]] {
         expected.insert(
             lone.tree(name).unwrap().root(),
@@ -270,35 +272,80 @@ fn salvage_lists_a_folder_whose_marks_are_lost() {
     lone.must(ANN, create_folder("Last"));
     lone.must(ANN, copy(inbox, set(EVERY), "Last", false));
     let folder = lone.open(ANN, "Last").folder.id;
-    let request = lone.new_call(ANN, Operation::Query(Query::Nothing)).request;
-    let mut ask = |query: Query, damaged: &BTreeSet<PageId>| {
-        let (query, mut read) = (query.for_salvage(), BTreeSet::new());
-        let reply = lone.read(|pages| {
-            let read = &mut read;
-            let pages = &mut Spoiled {
-                pages,
-                damaged,
-                read,
-            };
-            crate::request::query(pages, &request, &query, candor_store::Epoch(0), 0, true)
-        });
-        (reply.unwrap().answer, read)
-    };
     let (name, none) = ("Last".to_owned(), BTreeSet::new());
     let names = vec![name.clone()];
-    let marks = &ask(Query::Open { name }, &none).1 - &ask(Query::Origins { names }, &none).1;
+    let [all, others] = [Query::Open { name }, Query::Origins { names }]
+        .map(|query| salvage(&mut lone, query, &none).1);
+    let mut marks = &all - &others;
+    marks.retain(|&page| is_leaf(&mut lone, page));
     assert!(!marks.is_empty());
+    let listed = salvage_list(&mut lone, folder, &marks);
+    assert!(listed.iter().map(|it| it.uid.0).eq(1..=2000));
+}
+
+#[test]
+fn salvage_lists_the_messages_whose_runs_are_lost_and_says_which_they_are() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let arrival = NewMessage {
+        flags: flags(Flags::DRAFT | Flags::DELETED, &[]),
+        ..message(1)
+    };
+    (0..3000).for_each(|_| _ = lone.must(ANN, append(arrival.clone())));
+    let (tree, key) = (lone.tree(ANN).unwrap(), keys::flag_chunk(inbox, 12));
+    let stretch = lone.read(|pages| Ok(tree.survey(pages, &key, |_| {})?));
+    let leaf = BTreeSet::from_iter(stretch.unwrap().path.pop());
+    let query = Query::Messages {
+        folder: inbox,
+        uids: UidSet::from([1600, 3000]),
+        changed_since: ModSeq(0),
+        with_structure: false,
+        content_bytes: 0,
+    };
+    let Answer::Messages { messages, .. } = salvage(&mut lone, query, &leaf).0 else {
+        panic!("no messages");
+    };
+    let listed = Vec::from_iter(messages.iter().map(|it| (it.modseq, it.flags.system)));
+    assert_eq!(
+        listed,
+        [
+            (ModSeq::LOST, Flags::DRAFT),
+            (ModSeq(3001), arrival.flags.system)
+        ]
+    );
+}
+
+/// Also gives the pages that were read.
+fn salvage(
+    lone: &mut Lone,
+    query: Query,
+    damaged: &BTreeSet<PageId>,
+) -> (Answer, BTreeSet<PageId>) {
+    let request = lone.new_call(ANN, Operation::Query(Query::Nothing)).request;
+    let (query, mut read) = (query.for_salvage(), BTreeSet::new());
+    let reply = lone.read(|pages| {
+        let read = &mut read;
+        let pages = &mut Spoiled {
+            pages,
+            damaged,
+            read,
+        };
+        crate::request::query(pages, &request, &query, candor_store::Epoch(0), 0, true)
+    });
+    (reply.unwrap().answer, read)
+}
+
+fn salvage_list(lone: &mut Lone, folder: FolderId, damaged: &BTreeSet<PageId>) -> Vec<Message> {
     let (mut listed, mut next) = (Vec::new(), Some(Uid(1)));
     while let Some(from) = next {
         let Answer::Messages {
             messages,
             next: rest,
-        } = ask(Query::Inventory { folder, from }, &marks).0
+        } = salvage(lone, Query::Inventory { folder, from }, damaged).0
         else {
             panic!("no messages");
         };
-        listed.extend(messages.iter().map(|it| it.uid.0));
+        listed.extend(messages);
         next = rest;
     }
-    assert_eq!(listed, Vec::from_iter(1..=2000));
+    listed
 }

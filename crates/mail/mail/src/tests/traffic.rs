@@ -135,6 +135,6 @@ fn kilobytes(count: u32) -> [u64; 3] {
 fn a_delivery_and_a_flag_change_little_more_than_one_page_of_the_index() {
     for count in [2000, 30_000] {
         let [delivery, new, old] = kilobytes(count);
-        assert!(delivery <= 6500 && new <= 1600 && old <= 3000);
+        assert!(delivery <= 650 && new <= 160 && old <= 240);
     }
 }

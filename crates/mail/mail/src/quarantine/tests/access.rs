@@ -81,6 +81,10 @@ fn a_lost_leaf_is_cut_out_of_a_deleted_account_and_a_lost_page_under_it_is_forgo
         ..message(0)
     };
     trio.change(ANN, append(needle)).unwrap();
+    // These push it out of the head.
+    for _ in 0..60 {
+        trio.change(ANN, append(message(200))).unwrap();
+    }
     trio.restart();
     let (leaf, hidden) = (trio.page_with(b"needle"), trio.body_page(b'n'));
     let freed = trio.body_page(b'a');

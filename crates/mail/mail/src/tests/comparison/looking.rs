@@ -1,6 +1,7 @@
 //! What the store shows, held against the plain model.
 
 use super::*;
+use crate::account::mailbox::Mailbox;
 
 impl World<'_> {
     /// One round of news. If that is all, the session must know the truth.
@@ -31,6 +32,29 @@ impl World<'_> {
         }
         self.reached.partial_news += u32::from(!changes.complete);
         changes.complete
+    }
+
+    fn matching(
+        &mut self,
+        who: &str,
+        folder: FolderId,
+        mut uids: UidSet,
+        test: &dyn Fn(&Flags, ModSeq) -> bool,
+    ) -> UidSet {
+        let (who, mut all) = (address(who), UidSet::new());
+        loop {
+            let found = self.lone.read(|pages| {
+                let mailbox = Mailbox::open(pages, &who)?;
+                let folder = mailbox.folder(pages, folder)?;
+                mailbox.matching(pages, &folder, &uids, test)
+            });
+            let (found, next) = found.unwrap();
+            all |= found;
+            match next {
+                Some(next) => assert!(uids.remove_range(..next.0) > 0),
+                None => return all,
+            }
+        }
     }
 
     pub(super) fn compare(&mut self, person: usize, name: &str) {
@@ -82,6 +106,11 @@ impl World<'_> {
                 assert_eq!(answer, Ok(Answer::Expunges(Some(gone))));
             }
         }
+        let test = |flags: &Flags, modseq| {
+            modseq > since && flags.has(Flags::FLAGGED) || flags.keywords.iter().any(|it| it == "é")
+        };
+        let expected = plain.uids(|it| test(&it.flags, it.modseq)) & &uids;
+        assert_eq!(self.matching(who, folder, uids.clone(), &test), expected);
         let length = [0, 100, 5000][self.below(3)];
         let is_wanted = |it: &&Message| uids.contains(it.uid.0) && it.modseq > since;
         let expected = plain.messages.values().filter(is_wanted).map(|it| Message {
