@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use candor_store::{Epoch, Interrupt, PAYLOAD_BYTES, PageId, Payload};
 use candor_store::{ReadPages, VerifiedPage};
 
+use crate::account::mailbox::Mailbox;
 use crate::job::Stop;
 use crate::request;
 use crate::{Query, Refusal, Reply, Request};
@@ -55,7 +56,11 @@ impl Offline {
             pages: self,
             wanted: Vec::new(),
         };
-        let outcome = request::query(&mut attempt, request, query, self.timeline, 0, false);
+        let mut outcome = request::query(&mut attempt, request, query, self.timeline, 0, false);
+        // A restore starts with the names, and wants all of the mailbox or none.
+        if outcome.is_ok() && matches!(query, Query::Names { .. }) {
+            outcome = Mailbox::open(&mut attempt, &request.account).and(outcome);
+        }
         outcome.map_err(|stop| match stop {
             Stop::Unfinished => Unanswered::Unfinished,
             Stop::Interrupted(Interrupt::Wait) => Unanswered::Needs(attempt.wanted),

@@ -53,6 +53,14 @@ pub(crate) fn stored_bytes(bytes: u64) -> u64 {
 impl Mailbox<'_> {
     /// What a charge does not add to is not checked: the quota may have been lowered.
     pub fn require_room(&self, charge: Charge) -> Result<()> {
+        match self.holding {
+            // A long change has half changed the usage. Only its end can tell that there is no room.
+            Some(it) => (self.check_quota(charge.plus(it.charge))).map_err(|_| Stop::Unfinished),
+            None => self.check_quota(charge),
+        }
+    }
+
+    fn check_quota(&self, charge: Charge) -> Result<()> {
         let Some(quota) = self.quota_bytes else {
             return Ok(());
         };

@@ -6,7 +6,9 @@ use candor_tree::Tree;
 use crate::account::{directory, disk_space, limits};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
-use crate::schema::{Entry, FolderState, Header, Listing, Named, StoredId, Tally, keys, records};
+use crate::schema::{
+    Entry, FolderState, Header, Holding, Listing, Named, StoredId, Tally, keys, records,
+};
 use crate::{Address, FolderId, INBOX, Refusal, Uses};
 
 #[derive(Clone, Copy)]
@@ -25,6 +27,8 @@ pub(crate) struct Mailbox<'a> {
     pub skips: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,
+    /// Present if it was opened beside a long change.
+    pub holding: Option<Holding>,
 }
 
 impl Header {
@@ -127,6 +131,7 @@ impl<'a> Mailbox<'a> {
             shows_closed_folders: false,
             skips: 0,
             is_salvaged: false,
+            holding: None,
         })
     }
 

@@ -16,11 +16,16 @@ use crate::{
 pub(crate) fn recipient(pages: &mut dyn ReadPages, address: &Address) -> Result<Answer> {
     let listing = directory::require(pages, address)?;
     let (mut quota, mut script) = (None, None);
-    if listing.account.quota_bytes.is_some() {
+    // Beside a long change the usage is not known, and the delivery itself finds out about room.
+    if listing.account.quota_bytes.is_some()
+        && Mailbox::open_beside(pages, address, Some(&listing))?
+            .holding
+            .is_none()
+    {
         quota = accounts::quota(pages, address)?;
     }
     if listing.access.has_active_script {
-        let mailbox = Mailbox::open_with(pages, address, Some(&listing))?;
+        let mailbox = Mailbox::open_beside(pages, address, Some(&listing))?;
         if let Some(name) = mailbox.scripts(pages)?.active {
             script = Some(records::require(
                 pages,

@@ -11,18 +11,67 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_store::Position;
+use candor_store::{JobId, Position, ReadPages};
 
-use super::job::Job;
+use super::job::{Job, Stage};
 use super::late_changes::ChangeId;
 use super::{Database, Output, Ticket};
-use crate::{AccountKey, Call, Operation, Refusal};
+use crate::account::mailbox::Mailbox;
+use crate::job::Stop;
+use crate::{AccountKey, Call, CallId, Change, Operation, Query, Refusal, Request};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A little less than a sender waits.
 const MAX_WAIT_TO_RUN: Duration = Duration::from_secs(9);
 
+/// For a change that has just been answered.
+pub(super) fn has_passed_long_change(
+    pages: &mut dyn ReadPages,
+    call: &Call,
+    change: &Change,
+) -> bool {
+    change.may_pass_long_change()
+        && matches!(
+            Mailbox::open(pages, &call.request.account),
+            Err(Stop::Unfinished)
+        )
+}
+
 impl Database {
+    /// The job has gone past its mailbox's long change. If that has lost its sender, a job of the
+    /// database's own finishes it.
+    pub(super) fn attend_long_change(&mut self, passed: JobId, now: Duration) {
+        let call = &self.jobs[&passed].call;
+        let account = call.request.account.key();
+        if self.accounts_in_long_changes().contains(&account)
+            || !self.load.has_room_for(&call.request)
+        {
+            return;
+        }
+        let call = Call {
+            // No change has this number, so none takes the job over.
+            id: CallId {
+                number: u64::MAX,
+                hold: None,
+                is_retry: false,
+                ..call.id
+            },
+            request: Request {
+                account: call.request.account.clone(),
+                incarnation: None,
+                operation: Operation::Query(Query::Usage),
+                watch: None,
+            },
+        };
+        let id = self.replica.new_job();
+        let mut job = Job::new(Ticket(0), call, None, 0, self.reached(account), now);
+        (job.stage, job.has_begun) = (Stage::Resume, true);
+        self.load.add(account, 0);
+        self.jobs.insert(id, job);
+        self.unattended.insert(id);
+        self.ready.push_back(id);
+    }
+
     pub(super) fn answer_long_waits(&mut self, now: Duration) {
         let committed = self.replica.store().applied().position;
         let mut given_up = Vec::new();

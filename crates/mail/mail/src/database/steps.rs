@@ -8,6 +8,7 @@ use candor_tree::Progress;
 
 use super::job::{Job, Share, Stage};
 use super::late_changes::{Turn, is_about_messages};
+use super::long_waits::has_passed_long_change;
 use super::shares::cost;
 use super::sizes::reply_bytes;
 use super::{Clock, Database, Output};
@@ -146,7 +147,7 @@ impl Database {
                 true => self.replica.pages_without_source(),
                 false => BTreeSet::new(),
             };
-        let mut released = Vec::new();
+        let (mut released, mut has_passed) = (Vec::new(), false);
         // `None` if it is not the change's turn.
         let next = self.replica.write(attempt.id, |pages| {
             // An earlier sending began it.
@@ -170,6 +171,7 @@ impl Database {
                 is_quarantined,
             )?;
             released = losses.settle(pages)?;
+            has_passed = reply.is_some() && has_passed_long_change(pages, call, change);
             Ok(Some(reply.map_or(Stage::Resume, |it| {
                 Stage::Answered(Ok(it).into())
             })))
@@ -190,6 +192,9 @@ impl Database {
                 self.quarantine.note_released(released);
                 job.has_begun |= matches!(stage, Stage::Resume);
                 job.has_run = !change.is_about_upload();
+                if has_passed {
+                    self.attend_long_change(attempt.id, attempt.now);
+                }
                 Some(Ok(stage))
             }
             Err(stop) => Some(Err(stop)),
@@ -203,7 +208,7 @@ impl Database {
         if attempt.is_quarantined {
             return Some(Err(Refusal::Unavailable.into()));
         }
-        if self.late_changes.is_held_for_deletion(account.key()) {
+        if self.late_changes.is_held_for_others(call) {
             self.replica.abandon(attempt.id);
             self.late_changes.wait(attempt.id, call);
             return None;

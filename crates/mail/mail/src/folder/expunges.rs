@@ -21,16 +21,14 @@ pub(crate) const RUN_BYTES: u64 = 32;
 /// The first and last of each run of adjacent UIDs.
 type Runs = Vec<(u32, u32)>;
 
-/// Notes that `uids`, which ascend, went at the folder's highest MODSEQ. The record grows by
-/// `spare_bytes` at most.
+/// Notes that `uids`, which ascend, went at `modseq`. The record grows by `spare_bytes` at most.
 pub(crate) fn record(
     pages: &mut dyn WritePages,
     tree: Tree,
     folder: &mut FolderState,
-    uids: &[u32],
+    (uids, modseq): (&[u32], ModSeq),
     spare_bytes: u64,
 ) -> Result<()> {
-    let modseq = folder.highest_modseq;
     if uids.is_empty() || modseq == folder.forgotten_expunge {
         return Ok(());
     }

@@ -9,8 +9,8 @@ use crate::account::limits::{self, MAX_HINT_BYTES};
 use crate::folder::expunges;
 use crate::folder::flag_runs::{OpenChunks, RUNS_LEVEL};
 use crate::folder::marks::{self, Mark};
-use crate::job::Result;
 use crate::job::stop::{increase, reduce};
+use crate::job::{Result, Stop};
 use crate::message::flags;
 use crate::schema::keys::{self, ChangeList};
 use crate::schema::{Entry, FolderState, Header, RunFlags, level, records};
@@ -49,13 +49,20 @@ impl FolderEdit {
 
     /// The caller has checked that the folder has room.
     pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
+        let uid = self.folder.next_uid();
+        self.add_as(pages, uid, entry).map(|()| uid)
+    }
+
+    /// For a long change. The UID is the folder's next, unless mail has come beside the change.
+    pub fn add_as(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
         self.take_up_runs(pages)?;
-        let uid = self.folder.take_uid();
+        if uid >= self.folder.uid_next && uid != self.folder.take_uid() {
+            return Err(Stop::broken("a folder has changed under a long change"));
+        }
         self.folder.recent = increase(self.folder.recent, 1)?;
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(&[uid.0], None, Some(&entry.flags))?;
-        self.put(pages, uid, entry, records::insert)?;
-        Ok(uid)
+        self.put(pages, uid, entry, records::insert)
     }
 
     /// Gives the changes that follow another MODSEQ. Only for a closed folder.
@@ -168,7 +175,7 @@ impl FolderEdit {
             pages,
             self.tree,
             &mut self.folder,
-            &self.expunged,
+            (&self.expunged, self.modseq),
             spare_bytes,
         )?;
         if self.folder.messages == 0 {

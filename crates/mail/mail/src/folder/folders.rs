@@ -107,6 +107,7 @@ pub(crate) fn id_after(id: FolderId) -> Result<FolderId> {
 
 impl Mailbox<'_> {
     pub fn folder(&self, pages: &mut dyn ReadPages, id: FolderId) -> Result<FolderState> {
+        self.require_unheld(id)?;
         let folder = match self.tree {
             Some(tree) => records::get(pages, tree, &keys::folder(id))?,
             None => (id == self.inbox).then(|| FolderState::new(id)),

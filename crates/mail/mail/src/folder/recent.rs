@@ -97,7 +97,7 @@ impl Claims {
         };
         for folder in folders.iter_mut().filter(|folder| folder.recent > 0) {
             if let before @ Uid(1..) = self.end(account, folder.id) {
-                let mailbox = Mailbox::open(pages, account)?;
+                let mailbox = Mailbox::open_beside(pages, account, None)?;
                 folder.recent = mailbox.claimed(pages, folder.id, before)?.recent as u32;
             }
         }
@@ -159,7 +159,7 @@ impl Claims {
 impl Claim {
     /// No MODSEQ changes, since no other session can tell.
     pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
-        let mailbox = Mailbox::open(pages, &self.account)?;
+        let mailbox = Mailbox::open_beside(pages, &self.account, None)?;
         let folder = mailbox.claimed(pages, self.folder, self.before)?;
         folder.save(pages, mailbox.tree()?)
     }

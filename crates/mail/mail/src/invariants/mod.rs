@@ -155,6 +155,12 @@ fn check_mailbox(
         saved
     );
 
+    let holds_folders = tree.get(pages, keys::HOLDING)?.is_some();
+    ensure!(
+        is_closed || !holds_folders,
+        "only a task holds folders",
+        saved
+    );
     let mut entries = folders::check(pages, &mailbox, task.as_ref())?;
     for queued in outbox::all(pages, tree)? {
         let due = queued.due(address);

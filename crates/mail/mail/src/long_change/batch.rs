@@ -13,6 +13,7 @@ use crate::account::disk_space;
 use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
+use crate::folder::marks::Mark;
 use crate::folder::validity;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop, Time};
@@ -20,7 +21,7 @@ use crate::message::{flags, stored, uploads};
 use crate::schema::{Batch, Charge, keys};
 use crate::{
     Answer, BatchMessage, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
-    MAX_STRUCTURE_BYTES, NewBatch, NewMessage, PIECE_BYTES, check_batch_size,
+    MAX_STRUCTURE_BYTES, NewBatch, NewMessage, PIECE_BYTES, Uid, check_batch_size,
 };
 
 /// The first message may have one however short it is.
@@ -68,11 +69,18 @@ impl Batch {
 
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
         let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
-        let folder = folder.heeding_as_for(self.modseq);
-        let added = folder.next_uid().0.checked_sub(self.first.0);
-        let (done, left) = (added.and_then(|it| self.messages.split_at_checked(it as usize)))
+        let last = self
+            .first
+            .0
+            .checked_add(self.messages.len().saturating_sub(1) as u32);
+        let last = last
+            .filter(|&it| it < u32::MAX)
+            .ok_or_else(|| Stop::broken("a batch has too few UIDs"))?;
+        let added = mailbox
+            .marked(pages, &folder, Mark::Present, self.first.0..=last)?
+            .len();
+        let (done, left) = (self.messages.split_at_checked(added as usize))
             .ok_or_else(|| Stop::broken("a folder has changed under a batch"))?;
-        folder.check_room(left.len() as u64, 0)?;
         let mut edit = FolderEdit::new(tree, folder, self.modseq);
         let (mut offset, mut progress) = (spooled_bytes(done), Progress::Done);
         let step_end = offset + PIECE_BYTES as u64;
@@ -85,7 +93,11 @@ impl Batch {
             pages.charge(2 * CHANGE_WORK + message.flags.keywords.len());
             let new = self.unspool(pages, tree, message, &mut offset)?;
             let entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
-            edit.add(pages, entry)?;
+            edit.add_as(
+                pages,
+                Uid(self.first.0 + (done.len() + index) as u32),
+                entry,
+            )?;
             if let Some((upload, _)) = message.uploaded {
                 uploads::release(pages, tree, upload)?;
             }

@@ -10,6 +10,7 @@ use candor_tree::{Progress, Tree};
 use crate::account::disk_space;
 use crate::account::limits;
 use crate::account::mailbox::Mailbox;
+use crate::folder::flag_runs::RUNS_LEVEL;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::marks::{self, Mark};
 
@@ -18,7 +19,7 @@ use crate::job::{Result, Stop};
 use crate::long_change::flagging::{Alike, conflicts};
 use crate::long_change::visit::{self, Visited};
 use crate::message::{adjacent, flags};
-use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan};
+use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan, level};
 use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
@@ -182,8 +183,9 @@ impl Plan {
     ) -> Result<Answer> {
         Ok(match self.action {
             Action::Store { .. } => Answer::Stored {
-                modseq: Some(mailbox.folder(pages, self.folder)?.highest_modseq)
-                    .filter(|&highest| highest == self.modseq),
+                modseq: (advance.has_changed
+                    || mailbox.folder(pages, self.folder)?.highest_modseq == self.modseq)
+                    .then_some(self.modseq),
                 conflicts: advance.conflicts,
             },
             Action::Copy { to, first, .. } => Answer::Copied {
@@ -270,6 +272,7 @@ impl Plan {
         };
         let mut edits = Edits {
             plan: self,
+            has_flagged: false,
             tree,
             source: edit(self.folder, self.modseq)?,
             target: match self.action {
@@ -285,6 +288,7 @@ impl Plan {
                 Visited::Rows(rows) => edits.apply(pages, rows, &mut advance.conflicts),
                 Visited::Runs(flagging) => {
                     advance.conflicts.extend(&flagging.conflicts);
+                    edits.has_flagged |= !flagging.changed.is_empty();
                     (flagging.changed.drain(..)).try_for_each(|it| {
                         edits.source.set_run_flags(pages, &it.uids, &it.old, it.new)
                     })
@@ -293,6 +297,7 @@ impl Plan {
         );
         self.gather(&progress, pages, tree, advance);
         let progress = progress?;
+        advance.has_changed |= edits.has_flagged && level::allows(pages, RUNS_LEVEL)?;
         for edit in [edits.source].into_iter().chain(edits.target) {
             edit.finish(pages, &mut mailbox.header)?;
         }
@@ -303,6 +308,7 @@ impl Plan {
 
 struct Edits<'p> {
     plan: &'p Plan,
+    has_flagged: bool,
     tree: Tree,
     source: FolderEdit,
     /// Absent unless messages go to another folder.
@@ -329,19 +335,21 @@ impl Edits<'_> {
                         conflicting.insert(uid.0);
                     } else if let Some(flags) = edit.apply(&entry.flags) {
                         pages.charge(CHANGE_WORK);
+                        self.has_flagged = true;
                         self.source.set_flags(pages, *uid, entry.clone(), flags)?;
                     }
                 }
                 return Ok(());
             }
-            Action::Copy { remove, .. } => {
+            Action::Copy { remove, first, .. } => {
                 match remove {
                     true => self.source.remove_all(pages, rows)?,
                     false => rows.truncate(adjacent::share(pages, self.tree, &stored)?),
                 }
                 let target = self.target.as_mut().unwrap_or(&mut self.source);
-                for (_, entry) in &*rows {
-                    target.add(pages, entry.clone())?;
+                let done = self.plan.uids.range_cardinality(..rows[0].0.0) as u32;
+                for ((_, entry), uid) in rows.iter().zip(first.0.saturating_add(done)..u32::MAX) {
+                    target.add_as(pages, Uid(uid), entry.clone())?;
                 }
             }
             Action::Expunge => {

@@ -1,13 +1,14 @@
 //! Makes a change atomic although it takes many transactions.
 //!
-//! If a task's first step does not finish it, the task is saved and the mailbox is closed to every
-//! request. Whoever finds it so takes the task further, on this active or a later one. The last step
-//! opens the mailbox and leaves the receipt.
+//! If a task's first step does not finish it, the task is saved, and what it works on is closed to every
+//! request: see `holding`. Whoever finds it so takes the task further, on this active or a later one.
+//! The last step opens the mailbox and leaves the receipt.
 
 pub(crate) mod batch;
 pub(crate) mod bulk;
 mod flagging;
 mod gathering;
+mod holding;
 pub(crate) mod removal;
 pub(crate) mod renaming;
 mod visit;
@@ -17,10 +18,11 @@ use candor_tree::{Progress, Tree};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
+use crate::folder::flag_runs::RUNS_LEVEL;
 use crate::job::meter::{Meter, Stride, WriteMeter};
 use crate::job::{Result, Stop};
 use crate::request::receipts;
-use crate::schema::{Advance, Intent, Receipt, Task, keys, records};
+use crate::schema::{Advance, Intent, Receipt, Task, keys, level, records};
 use crate::{Answer, CallId, Refusal};
 
 impl Task {
@@ -77,6 +79,13 @@ pub(crate) fn put_off(
     task: Task,
     advance: Advance,
 ) -> Result<()> {
+    // A mailbox has one at a time.
+    if mailbox.header.has_long_change {
+        return Err(Stop::Unfinished);
+    }
+    if level::allows(pages, RUNS_LEVEL)? {
+        holding::save(pages, &mailbox, &task, &advance)?;
+    }
     let tree = mailbox.tree()?;
     records::put(
         pages,
@@ -100,11 +109,15 @@ pub(crate) fn resume(
     let tree = mailbox.tree()?;
     let Intent { receipt: id, task } = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
-    let booked_bytes = advance.booked_bytes();
+    let (booked_bytes, was_applying) = (advance.booked_bytes(), advance.is_applying());
     disk_space::require_step(pages, booked_bytes)?;
     let meter = &mut Meter::with_stride(pages, stride);
     let receipt = match task.step(meter, &mut mailbox, &mut advance) {
         Ok(Progress::More) => {
+            // The survey may have ended, and then knows what the change will add.
+            if !was_applying && tree.get(pages, keys::HOLDING)?.is_some() {
+                holding::save(pages, &mailbox, &task, &advance)?;
+            }
             save_advance(pages, tree, &advance)?;
             return Ok(Progress::More);
         }
@@ -121,6 +134,7 @@ pub(crate) fn resume(
     disk_space::release(pages, tree, booked_bytes)?;
     records::delete(pages, tree, keys::INTENT)?;
     records::delete(pages, tree, keys::ADVANCE)?;
+    records::delete(pages, tree, keys::HOLDING)?;
     mailbox.header.has_long_change = false;
     mailbox.save(pages)?;
     receipts::conclude(pages, id, &receipt)?;

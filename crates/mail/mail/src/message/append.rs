@@ -24,8 +24,7 @@ impl Mailbox<'_> {
         message: &NewMessage,
     ) -> Result<Answer> {
         let (bytes, flags) = (checked_bytes(message)?, flags::checked(&message.flags)?);
-        let folder = self.folder_named(pages, folder)?;
-        folder.check_room(1, 1)?;
+        let folder = self.folder_for_arrival(pages, folder)?;
         let overhead_bytes = limits::overhead_bytes(message.structure.len() as u32, &flags);
         self.require_room(Charge {
             mail_bytes: bytes,

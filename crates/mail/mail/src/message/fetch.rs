@@ -91,6 +91,7 @@ impl Mailbox<'_> {
         offset: u64,
         length: u64,
     ) -> Result<Packed> {
+        self.require_unheld(folder)?;
         let entry = match self.tree {
             Some(tree) => records::get(pages, tree, &keys::entry(folder, uid))?,
             None => None,

@@ -39,8 +39,7 @@ impl Mailbox<'_> {
                 self.create_folder(pages, &filing.folder, uses)?;
                 self.set_subscribed(pages, &filing.folder, true)?;
             }
-            let folder = self.folder_named(pages, &filing.folder)?;
-            folder.check_room(1, 1)?;
+            let folder = self.folder_for_arrival(pages, &filing.folder)?;
             let (flags, modseq) = (flags::checked(&filing.flags)?, folder.next_modseq()?);
             let overhead_bytes = limits::overhead_bytes(message.structure.len() as u32, &flags);
             self.require_room(Charge {

@@ -36,7 +36,7 @@ pub(crate) fn query(
     };
     let mut open = |pages: &mut dyn ReadPages| match salvaging {
         Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined),
-        None => Mailbox::open_with(pages, address, listing.as_ref())
+        None => Mailbox::open_beside(pages, address, listing.as_ref())
             .inspect(|&mailbox| opened = Some(mailbox)),
     };
     let answer = match salvaging.as_ref().unwrap_or(query) {
@@ -99,7 +99,7 @@ pub(crate) fn query(
         Query::Usage => {
             let Header {
                 messages, bytes, ..
-            } = open(pages)?.header;
+            } = Mailbox::open_with(pages, address, listing.as_ref())?.header;
             Answer::Usage { messages, bytes }
         }
         &Query::Names {
@@ -219,7 +219,12 @@ pub(crate) fn would_apply(pages: &mut dyn ReadPages, call: &Call) -> Result<bool
         return Ok(true);
     }
     match Mailbox::find(pages, &call.request.account)? {
-        Some(mailbox) if mailbox.header.has_long_change => Err(Stop::Unfinished),
+        Some(mailbox) if mailbox.header.has_long_change => match &call.request.operation {
+            crate::Operation::Change(it) => {
+                Mailbox::open_for(pages, mailbox.address, None, it).map(|_| true)
+            }
+            crate::Operation::Query(_) => Err(Stop::Unfinished),
+        },
         _ => Ok(true),
     }
 }
@@ -296,7 +301,7 @@ fn apply(
         _ => true,
     };
     let open = |pages: &mut dyn WritePages| {
-        Mailbox::open_with(pages, address, listing.as_ref()).map(|mut mailbox| {
+        Mailbox::open_for(pages, address, listing.as_ref(), change).map(|mut mailbox| {
             mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
             mailbox
         })

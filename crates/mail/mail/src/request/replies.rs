@@ -19,7 +19,7 @@ pub(crate) fn reply(
     let Some(watch) = request.watch else {
         return Ok(Reply::new(answer, None));
     };
-    let mailbox = opened.map_or_else(|| Mailbox::open(pages, &request.account), Ok);
+    let mailbox = opened.map_or_else(|| Mailbox::open_beside(pages, &request.account, None), Ok);
     let news = match mailbox.and_then(|mailbox| mailbox.changes(pages, watch)) {
         Err(Stop::Refused(Refusal::NoSuchAccount | Refusal::NoSuchFolder)) => News::FolderGone,
         changes => News::Changes(changes?),

@@ -13,6 +13,7 @@
 //! 6, 0 or 1                          a long change's intent, and how far it has got
 //! 6, 2, folder u32, group u32        ChunkGroup
 //! 6, 3, folder u32, chunk u32        FlagChunk
+//! 6, 4                               Holding: the folders of the long change
 //! 7, folder u32, modseq u64, uid u32 (empty) each message by its last change, unless there are runs
 //! 8, folder u32, uid u32             Entry
 //! 9, stored id u64, 0                StoredMessage
@@ -50,6 +51,7 @@ pub(crate) const INTENT: &[u8] = &[6, 0];
 pub(crate) const ADVANCE: &[u8] = &[6, 1];
 const CHUNK_GROUP: &[u8] = &[6, 2];
 const FLAG_CHUNK: &[u8] = &[6, 3];
+pub(crate) const HOLDING: &[u8] = &[6, 4];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;

@@ -1,6 +1,7 @@
 //! The records of a long change: what it is to do, and how far it has got.
 
 use super::ReceiptId;
+use super::records::Record;
 use super::tagged::{record, variants};
 use crate::{BatchMessage, FlagEdit, Flags, FolderId, ModSeq, Uid, UidSet, UploadId};
 
@@ -73,7 +74,7 @@ record! {
     struct Batch {
         1 => folder: FolderId,
         2 => modseq: ModSeq,
-        /// The mailbox is closed meanwhile, so the folder's next UID tells how far the batch has got.
+        /// The folder is held meanwhile, so its UIDs from here on tell how far the batch has got.
         3 => first: Uid,
         4 => spool: UploadId,
         5 => messages: Vec<BatchMessage>,
@@ -88,6 +89,28 @@ record! {
         /// What the change adds to the disk at most.
         4 => disk_bytes: u64,
         5 => conflicts: UidSet,
+        /// Level 3. A STORE has changed some message. The folder's MODSEQ can't tell once mail has come.
+        6 => has_changed: bool,
+    }
+
+    /// Level 3. Without this record, a long change holds its whole mailbox.
+    #[derive(Clone, Copy, Default)]
+    struct Holding {
+        1 => source: Option<HeldFolder>,
+        2 => target: Option<HeldFolder>,
+        /// The change will add no more than this, unless it can still be refused.
+        3 => charge: Charge,
+    }
+
+    #[derive(Clone, Copy)]
+    struct HeldFolder {
+        1 => id: FolderId,
+        /// The change's own.
+        2 => modseq: ModSeq,
+        /// The change gives out UIDs only below this.
+        3 => uid_next: Uid,
+        /// How many messages it adds.
+        4 => arrivals: u64,
     }
 
     /// What messages add to an account.
@@ -97,3 +120,5 @@ record! {
         2 => overhead_bytes: u64,
     }
 }
+
+impl Record for Holding {}

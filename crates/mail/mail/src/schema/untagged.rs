@@ -288,5 +288,6 @@ layouts! {
         surveyed: Charge { mail_bytes: from.take()?, overhead_bytes: from.take()? },
         disk_bytes: from.take()?,
         conflicts: from.bytes()?,
+        has_changed: false,
     };
 }

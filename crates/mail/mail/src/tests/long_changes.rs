@@ -106,7 +106,7 @@ fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
     for operation in [
         Operation::Query(Query::Usage),
         Operation::Query(Query::Marked { folder: inbox }),
-        Operation::Change(append(message(1))),
+        Operation::Change(add(inbox, set(1..=1), Flags::DRAFT)),
         Operation::Change(Change::SetQuota { bytes: None }),
     ] {
         assert!(matches!(attempt(ANN, operation), Err(Stop::Unfinished)));

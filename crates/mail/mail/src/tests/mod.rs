@@ -1,6 +1,7 @@
 mod access;
 mod accounts;
 mod batches;
+mod beside;
 mod bulk_costs;
 mod comparison;
 mod costs;

@@ -154,9 +154,11 @@ impl LateChanges {
         hold.id
     }
 
-    /// Then the steps of a long change must wait too, since each would end the hold.
-    pub fn is_held_for_deletion(&self, account: AccountKey) -> bool {
-        (self.holds.get(&account)).is_some_and(|hold| hold.is_for_deletion)
+    /// Then the call takes no step of a long change, since each would end the hold.
+    pub fn is_held_for_others(&self, call: &Call) -> bool {
+        let is_for_others =
+            |hold: &Hold| hold.is_for_deletion || !hold.members.contains(&call.id.into());
+        (self.holds.get(&call.request.account.key())).is_some_and(is_for_others)
     }
 
     /// Until the hold ends.

@@ -99,7 +99,7 @@ fn a_change_behind_a_long_one_outlasts_its_senders_link() {
 #[test]
 fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
     let (mut trio, long) = with_a_long_change();
-    let waiter = trio.new_call(ANN, Operation::Change(append(message(10))));
+    let waiter = trio.new_call(ANN, Operation::Change(create_folder("Work")));
     let answer = trio.call_and_freeze(waiter, Duration::from_millis(9500));
     assert_eq!(answer, Err(Refusal::NotBegun));
     assert_eq!(trio.take_answer(&long), Some(Err(Refusal::Advancing)));
@@ -149,7 +149,7 @@ fn large_reads_of_one_account_leave_room_for_its_neighbours_reply() {
 #[test]
 fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
     for operation in [
-        Operation::Change(append(message(10))),
+        Operation::Change(create_folder("Work")),
         Operation::Query(Query::Usage),
     ] {
         let (mut trio, _) = with_a_long_change();
@@ -176,8 +176,8 @@ fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
 #[test]
 fn calls_that_have_left_from_behind_a_long_change_count_as_no_crowd() {
     let (mut trio, _) = with_a_long_change();
-    let delivery = Operation::Change(append(message(10)));
-    let waiters = Vec::from_iter((0..9).map(|_| trio.new_call(ANN, delivery.clone())));
+    let creation = Operation::Change(create_folder("Work"));
+    let waiters = Vec::from_iter((0..9).map(|_| trio.new_call(ANN, creation.clone())));
     trio.submit_together(&Vec::from_iter(&waiters));
     trio.run_for(2 * TICK);
     // Bob keeps asking, so Ann keeps waiting.
@@ -190,4 +190,68 @@ fn calls_that_have_left_from_behind_a_long_change_count_as_no_crowd() {
     assert_eq!(trio.take_answer(&waiters[0]), Some(Err(Refusal::Behind)));
     let active = trio.active();
     assert!((active.shares.waiting()).all(|id| active.jobs.contains_key(&id)));
+}
+
+#[test]
+fn a_delivery_and_a_flag_elsewhere_are_answered_before_a_long_change() {
+    let (mut trio, long) = with_a_long_change();
+    let mut pass = |operation| {
+        let mut call = trio.new_call(ANN, operation);
+        call.id.origin = NodeId(7);
+        loop {
+            trio.submit_together(&[&call]);
+
+            // A confirmed change waits for its account's share.
+            if call.id.hold.is_some() {
+                trio.run_for(TICK);
+            }
+            match trio.take_answer(&call).expect("it has not waited") {
+                Err(Refusal::Overtaken(seen, hold)) => {
+                    (call.id.seen, call.id.hold) = (seen, Some(hold))
+                }
+                answer => return answer.unwrap(),
+            }
+        }
+    };
+    pass(Operation::Change(append(message(10))));
+    let filing = Filing {
+        folder: "Other".into(),
+        flags: Flags::default(),
+        creates: Some(Uses::NONE),
+    };
+    pass(Operation::Change(Change::File {
+        filings: vec![filing],
+        redirects: Vec::new(),
+        message: message(10),
+    }));
+    let Answer::Folder(other) = pass(Operation::Query(Query::Folder {
+        name: "Other".into(),
+    })) else {
+        panic!("no folder");
+    };
+    let flagged = pass(Operation::Change(add(other.id, set(EVERY), Flags::SEEN)));
+    assert!(matches!(
+        flagged,
+        Answer::Stored {
+            modseq: Some(_),
+            ..
+        }
+    ));
+    assert_eq!(trio.take_answer(&long), None);
+}
+
+#[test]
+fn a_delivery_has_a_long_change_finished_that_has_lost_its_sender() {
+    let (mut trio, _) = with_a_long_change();
+    trio.kill(trio.active_node());
+    trio.change(ANN, append(message(10))).unwrap();
+    trio.run_for(Duration::from_secs(5));
+    // So the query has no step left to take.
+    let end = trio.active().log_end();
+    let (messages, bytes) = (32_769, 327_690);
+    assert_eq!(
+        trio.ask(ANN, Query::Usage),
+        Ok(Answer::Usage { messages, bytes })
+    );
+    assert_eq!(trio.active().log_end(), end);
 }

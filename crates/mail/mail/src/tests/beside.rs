@@ -1,0 +1,167 @@
+//! What goes on beside a long change, and what waits for it.
+
+use candor_replica::NodeId;
+use candor_tree::Progress;
+
+use super::support::*;
+use crate::job::Stop;
+use crate::*;
+
+const MESSAGES: u32 = 8500;
+
+/// Ann has [`MESSAGES`] of ten bytes in INBOX, all flagged as deleted, one in Other, and none in Copies.
+fn with_mail() -> (Lone, FolderId) {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, MESSAGES);
+    lone.must(ANN, create_folder("Copies"));
+    lone.must(ANN, create_folder("Other"));
+    lone.must(ANN, copy(inbox, set(1..=1), "Other", false));
+    lone.must(ANN, add(inbox, set(EVERY), Flags::DELETED));
+    (lone, inbox)
+}
+
+fn begin(lone: &mut Lone, change: Change) -> Call {
+    let mut call = lone.new_call(ANN, Operation::Change(change));
+    call.id.origin = NodeId(7);
+    assert_eq!(lone.attempt(&call).unwrap(), None);
+    call
+}
+
+/// `None` if it must wait.
+fn beside(lone: &mut Lone, operation: Operation) -> Option<Answer> {
+    let call = lone.new_call(ANN, operation);
+    let answer = match lone.attempt(&call) {
+        Err(Stop::Unfinished) => None,
+        reply => Some(reply.unwrap().expect("no second long change").answer),
+    };
+    (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+    answer
+}
+
+fn deliver(lone: &mut Lone, folder: &str, bytes: usize) -> Option<u32> {
+    let (folder, message) = (folder.into(), message(bytes));
+    match beside(lone, Operation::Change(Change::Append { folder, message }))? {
+        Answer::Appended { uid, .. } => Some(uid.0),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_folder_takes_mail_while_it_is_expunged_and_its_sessions_hear_of_both() {
+    let (mut lone, folder) = with_mail();
+    let watch = lone.open(ANN, INBOX).watch;
+    begin(&mut lone, Change::Expunge { folder, uids: None });
+    for uid in MESSAGES + 1..=MESSAGES + 2 {
+        assert_eq!(deliver(&mut lone, INBOX, 5), Some(uid));
+        assert_eq!(lone.resume(ANN), Progress::More);
+    }
+    let changes = lone.changes(ANN, watch);
+    assert_eq!(changes.expunged, Expunged::These(set(1..=MESSAGES)));
+    assert_eq!(changes.added, set(MESSAGES + 1..=MESSAGES + 2));
+    assert_eq!(changes.watch.known.0.0, watch.known.0.0 + 3);
+}
+
+#[test]
+fn mail_that_comes_beside_a_copy_gets_later_numbers_also_across_skips() {
+    for (before, between) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        let (mut lone, inbox) = with_mail();
+        lone.skips += u64::from(before);
+        let call = begin(&mut lone, copy(inbox, set(EVERY), "Copies", false));
+        lone.skips += u64::from(between);
+        let first = 1 + before * SKIPPED_UIDS;
+        let arrival = first + MESSAGES + between * SKIPPED_UIDS;
+        assert_eq!(deliver(&mut lone, "Copies", 5), Some(arrival));
+        let answer = lone.call(&call).unwrap().answer;
+        assert!(matches!(answer, Answer::Copied { first: Uid(it), .. } if it == first));
+
+        let Opened { folder, uids, .. } = lone.open(ANN, "Copies");
+        assert_eq!(
+            uids,
+            set(first..=first + MESSAGES - 1) | set(arrival..=arrival)
+        );
+        let since = ModSeq(folder.highest_modseq.0 - 1);
+        let latest = lone.fetch(ANN, list(folder.id, uids, since, 0));
+        assert!(latest.iter().map(|it| it.uid.0).eq([arrival]));
+    }
+}
+
+#[test]
+fn a_batch_and_a_store_keep_their_answers_when_mail_comes_between_their_steps() {
+    let (mut lone, inbox) = with_mail();
+    lone.stride = Stride::SHORTEST;
+    let batch = lone.spool(ANN, "Copies", &[1, 2, 3].map(message));
+    begin(&mut lone, batch);
+    for uid in 4..=5 {
+        assert_eq!(deliver(&mut lone, "Copies", uid as usize), Some(uid));
+        assert_eq!(lone.resume(ANN), Progress::More);
+    }
+    let copies = lone.open(ANN, "Copies").folder.id;
+    let listed = lone.fetch(ANN, list(copies, set(EVERY), ModSeq(0), 0));
+    assert!(listed.iter().map(|it| it.bytes).eq(1..=5));
+
+    for changes_some in [true, false] {
+        let next = ModSeq(lone.open(ANN, INBOX).folder.highest_modseq.0 + 1);
+        let call = begin(&mut lone, add(inbox, set(1..=MESSAGES), Flags::SEEN));
+        assert!(deliver(&mut lone, INBOX, 5).is_some());
+        let (modseq, conflicts) = (changes_some.then_some(next), UidSet::new());
+        assert_eq!(
+            lone.call(&call).unwrap().answer,
+            Answer::Stored { modseq, conflicts }
+        );
+    }
+}
+
+#[test]
+fn only_the_folders_of_a_long_change_are_closed() {
+    let (mut lone, inbox) = with_mail();
+    let other = lone.open(ANN, "Other").folder.id;
+    begin(&mut lone, copy(inbox, set(EVERY), "Copies", true));
+    let open = |name: &str| Operation::Query(Query::Open { name: name.into() });
+    let read = |folder, uid| {
+        Operation::Query(Query::Content {
+            folder,
+            uid: Uid(uid),
+            offset: 0,
+            length: 10,
+        })
+    };
+    for (operation, goes_on) in [
+        (open("Other"), true),
+        (read(other, 1), true),
+        (Operation::Query(Query::Recipient), true),
+        (Operation::Change(add(other, set(EVERY), Flags::SEEN)), true),
+        (open(INBOX), false),
+        (open("Copies"), false),
+        (read(inbox, MESSAGES), false),
+        (Operation::Query(Query::Usage), false),
+        (
+            Operation::Change(add(inbox, set(1..=1), Flags::SEEN)),
+            false,
+        ),
+        (
+            Operation::Change(copy(other, set(EVERY), "Copies", false)),
+            false,
+        ),
+        (Operation::Change(delete_folder("Other")), false),
+    ] {
+        let name = format!("{operation:?}");
+        assert_eq!(beside(&mut lone, operation).is_some(), goes_on, "{name}");
+    }
+}
+
+#[test]
+fn a_half_changed_usage_neither_bounces_mail_nor_lets_it_exceed_the_quota() {
+    let (mut lone, folder) = with_mail();
+    let bytes = Some(2 * 10 * u64::from(MESSAGES) + 10 + 4);
+    lone.must(ANN, Change::SetQuota { bytes });
+    begin(&mut lone, copy(folder, set(EVERY), "Copies", false));
+    assert_eq!(deliver(&mut lone, "Other", 5), None);
+    assert_eq!(
+        lone.change(ANN, append(message(5))),
+        Err(Refusal::OverQuota)
+    );
+
+    begin(&mut lone, Change::Expunge { folder, uids: None });
+    assert_eq!(deliver(&mut lone, "Other", 80_000), None);
+    lone.must(ANN, append(message(80_000)));
+}
