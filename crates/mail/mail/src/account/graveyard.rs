@@ -10,6 +10,7 @@
 //! 16             the table of slots, once more: see `handover::table`
 //! 17             see `stamping`
 //! 21 and 22      see `outbox::schedule`
+//! 30             see `folder::conversion`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

@@ -1,6 +1,7 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod converter;
 mod eraser;
 mod export;
 mod invariants;
@@ -165,7 +166,7 @@ impl Database {
         self.replica.wants_ticks()
             || !self.jobs.is_empty()
             || self.late_changes.has_holds()
-            || self.upkeep.wants_ticks()
+            || self.upkeep.wants_ticks(self.served.elapsed())
             || self.claims.has_unsaved()
             || !self.quarantine.is_idle()
     }

@@ -1,4 +1,5 @@
-//! The active's own jobs: freeing and blanking space, saving claims of \Recent, and quarantine.
+//! The active's own jobs: freeing and blanking space, converting mailboxes, saving claims of \Recent,
+//! and quarantine.
 
 use std::time::Duration;
 
@@ -6,9 +7,11 @@ use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 use candor_tree::space::erase::FreeWatcher;
 
+use super::converter::Converter;
 use super::eraser::Eraser;
 use super::{Clock, Database, Output};
 use crate::account::graveyard;
+use crate::folder::conversion;
 use crate::folder::recent::Saving;
 use crate::job::Stop;
 use crate::job::stop::unless_damaged;
@@ -29,10 +32,12 @@ pub(super) struct Upkeep {
     /// When the patrol last had hidden mail looked at, in the time served.
     expiry_checked: Duration,
     eraser: Eraser,
+    converter: Converter,
     /// As tidying last saw it.
     next_redirect_unix_seconds: Option<u64>,
     tidy: Option<OwnJob>,
     erasing: Option<OwnJob>,
+    converting: Option<OwnJob>,
     claims: Option<OwnJob>,
     quarantine: Option<OwnJob>,
 }
@@ -55,8 +60,8 @@ impl Upkeep {
         self.leases_end = Some(served + UPLOAD_LEASE + Duration::from_secs(1));
     }
 
-    pub fn wants_ticks(&self) -> bool {
-        self.wants_tidying || self.eraser.has_work()
+    pub fn wants_ticks(&self, served: Duration) -> bool {
+        self.converter.is_due_soon(served) || self.wants_tidying || self.eraser.has_work()
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
@@ -64,9 +69,15 @@ impl Upkeep {
     }
 
     fn jobs(&self) -> impl Iterator<Item = OwnJob> + use<> {
-        [self.tidy, self.erasing, self.claims, self.quarantine]
-            .into_iter()
-            .flatten()
+        [
+            self.tidy,
+            self.erasing,
+            self.converting,
+            self.claims,
+            self.quarantine,
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 
@@ -128,6 +139,12 @@ impl Database {
         if self.upkeep.wants_tidying && now >= self.upkeep.tidied + TIDY_EVERY {
             self.start_tidy(now);
         }
+        if self.upkeep.converting.is_none()
+            && self.upkeep.converter.is_step_due(self.served.elapsed())
+            && self.quarantine.is_loaded()
+        {
+            self.upkeep.converting = Some(self.start_own_job());
+        }
         if self.upkeep.erasing.is_none() && self.upkeep.eraser.is_step_due(self.served.elapsed()) {
             self.upkeep.erasing = Some(self.start_own_job());
         }
@@ -179,6 +196,9 @@ impl Database {
         } else if self.upkeep.erasing.is_some_and(|job| job.id == id) {
             self.upkeep.erasing = self.run_eraser(id);
             self.upkeep.erasing
+        } else if self.upkeep.converting.is_some_and(|job| job.id == id) {
+            self.upkeep.converting = self.run_converter(id);
+            self.upkeep.converting
         } else if self.upkeep.claims.is_some_and(|job| job.id == id) {
             self.upkeep.claims = self.save_claims(id);
             self.upkeep.claims
@@ -199,6 +219,9 @@ impl Database {
             // In doubt, whoever sends them keeps asking.
             let next = unless_damaged(schedule::first_time(pages))?.unwrap_or(Some(0));
             self.upkeep.next_redirect_unix_seconds = next;
+            if let Some(walk) = unless_damaged(conversion::under_way(pages))? {
+                self.upkeep.converter.is_under_way = walk.is_some();
+            }
             let frees_accounts = graveyard::has_graves(pages)?;
             let mut pages = FreeWatcher::new(pages);
             let progress = request::tidy(&mut pages, time, &is_held)?;
@@ -238,6 +261,20 @@ impl Database {
                 let problem = format!("blanking free pages: {stop}");
                 self.outputs.push_back(Output::Broken(problem));
             }
+        }
+        None
+    }
+
+    /// `None` if the job has ended.
+    fn run_converter(&mut self, id: JobId) -> Option<OwnJob> {
+        let (job, served) = ((&mut self.replica, id), self.served.elapsed());
+        match (self.upkeep.converter).step(job, &self.quarantine, self.stride, served) {
+            Err(Stop::Interrupted(Interrupt::Wait)) => return Some(OwnJob::new(id, None)),
+            Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
+                let problem = format!("converting a mailbox: {stop}");
+                self.outputs.push_back(Output::Broken(problem));
+            }
+            _ => {}
         }
         None
     }

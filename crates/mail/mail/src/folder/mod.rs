@@ -1,5 +1,6 @@
 //! Folders: their names, counters, UID sets and UIDVALIDITYs.
 
+pub(crate) mod conversion;
 pub(crate) mod expunges;
 pub(crate) mod flag_runs;
 pub(crate) mod folder_edit;

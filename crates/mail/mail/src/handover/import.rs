@@ -107,6 +107,7 @@ fn adopt(
         listing.root = directory::find(pages, address)?.and_then(|it| it.root);
         let root = (listing.root).ok_or_else(|| Stop::invalid("its rows have not been copied"))?;
         let tree = Tree::at(root);
+        crate::folder::conversion::note_arrival(pages, tree)?;
         for key in &head.drafts {
             Value::new(tree, key).reopen(pages, now.stamp())?;
         }

@@ -189,7 +189,7 @@ fn check_history(
     changes.sort_unstable();
     changes.retain(|_| !folder.has_runs);
     ensure!(
-        indexed? == changes,
+        indexed? == changes || folder.has_runs && !folder.is_converted(),
         "each message is indexed by its MODSEQ, once, unless there are runs",
         folder
     );

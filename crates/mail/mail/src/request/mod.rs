@@ -8,8 +8,8 @@ use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
 use crate::account::{accounts, directory, doubt, former, graveyard, scripts, stamping};
-use crate::folder::marks;
 use crate::folder::marks::Mark;
+use crate::folder::{conversion, marks};
 use crate::job::{Result, Stop, Stride, Time, meter};
 use crate::message::{fetch, uploads};
 use crate::quarantine::{giving_up, ledger};
@@ -316,6 +316,7 @@ fn apply(
         }
         &Change::RaiseLevel { to } => {
             stamping::begin(pages, to)?;
+            conversion::begin(pages, to)?;
             level::raise(pages, to)?;
         }
         Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,

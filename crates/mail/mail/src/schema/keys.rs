@@ -140,6 +140,10 @@ pub(crate) fn folder(folder: FolderId) -> Key {
     of_folder(FOLDER, folder, &[])
 }
 
+pub(crate) fn folders_from(first: FolderId) -> KeyRange {
+    KeyRange::new(&folder(first)[..]..&[FOLDER + 1][..])
+}
+
 pub(crate) fn marks(folder: FolderId, mark: Mark, chunk: u32) -> Key {
     of_folder(MARKS, folder, &[&[mark as u8], &chunk.to_be_bytes()])
 }

@@ -3,8 +3,9 @@
 use candor_store::{Epoch, PageId};
 
 use super::Spent;
+use super::records::Record;
 use super::tagged::{fields, record, variants};
-use crate::{Access, Account, AppPassword, FolderId, Namespace, Owner};
+use crate::{Access, Account, Address, AppPassword, FolderId, Namespace, Owner};
 
 record! {
     /// An account, in the directory.
@@ -25,6 +26,16 @@ record! {
         /// A mover has copied only some of its tree. Nothing else of this listing counts.
         32 => is_partial: bool,
         10 => namespace: Namespace,
+    }
+
+    /// Level 3. How far the conversion of the mailboxes has got.
+    #[derive(Default)]
+    struct Conversion {
+        /// The last account that it has passed.
+        1 => after: Option<Address>,
+        /// The account that it has begun, with the next folder.
+        2 => within: Option<(Address, FolderId)>,
+        3 => has_skipped: bool,
     }
 
     /// Of all deleted accounts.
@@ -70,3 +81,5 @@ variants!(Owner {
     9 => DeletedMail,
     10 => Hidden,
 });
+
+impl Record for Conversion {}

@@ -1,11 +1,13 @@
 //! Random calls, repeated and interleaved, on a store whose tiny cache interrupts every job.
 
+mod converting;
 mod looking;
 mod reshaping;
 
 use std::collections::BTreeMap;
 
 use candor_replica::NodeId;
+use candor_tree::Progress;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -39,6 +41,8 @@ struct Reached {
     refusals: u32,
     all_but: u32,
     partial_news: u32,
+    passings: u32,
+    half_converted: u32,
 }
 
 struct World<'r> {
@@ -59,6 +63,28 @@ fn the_pages_agree_with_a_plain_model() {
 #[test]
 fn those_of_level_2_do_too() {
     compare_at(2);
+}
+
+#[test]
+fn they_do_while_they_are_converted_and_while_mail_passes_long_changes() {
+    let mut reached = Reached::default();
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let mut world = World::new(seed, 2, &mut reached);
+        world.grow();
+        (0..100).for_each(|_| world.step(100));
+        world.lone.must(ANN, Change::RaiseLevel { to: 3 });
+        while world.convert() == Progress::More {
+            (0..2).for_each(|_| world.step_and_deliver());
+        }
+        (0..100).for_each(|_| world.step_and_deliver());
+        world.assert_converted();
+        world.finish();
+    }
+    assert!(
+        reached.passings > 20 && reached.half_converted > 100,
+        "{reached:?}"
+    );
 }
 
 fn compare_at(level: u64) {

@@ -8,6 +8,7 @@ use candor_tree::{Progress, Tree, space};
 
 use crate::account::mailbox::Mailbox;
 use crate::request;
+use crate::schema::{FolderState, keys, records};
 pub(crate) use crate::testing::lone::Lone;
 use crate::*;
 
@@ -319,6 +320,17 @@ impl Lone {
         let address = address(who);
         let tree = self.read(|pages| Ok(Mailbox::find(pages, &address)?.unwrap().tree));
         tree.unwrap()
+    }
+
+    pub fn folder_states(&mut self, who: &str) -> Vec<FolderState> {
+        let tree = self.tree(who).unwrap();
+        let states = self.read(|pages| {
+            let keys = records::keys(pages, tree, keys::every::folder(), usize::MAX)?;
+            keys.iter()
+                .map(|key| records::require(pages, tree, key))
+                .collect()
+        });
+        states.unwrap()
     }
 
     pub fn allocated(&mut self) -> u32 {
