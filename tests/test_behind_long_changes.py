@@ -37,8 +37,29 @@ class SlowDisks(ClusterCase):
         while copying.is_alive():
             lmtp.deliver(USER, mail.message("meanwhile"))
 
+    def test_a_message_for_several_accounts_passes_a_long_copy_and_other_folders_stay_open(self):
+        session, second = self.prepare_long_copy(users=2, delay_ms=500)
+        reader, lmtp = second.imap(USER, timeout=300), second.lmtp(timeout=300)
+        reader.ok("CREATE Other")
+        session.socket.sendall(b"a COPY 1:* Copies\r\n")
+        self.assertIn(b"Still working", session.input.readline())
+        for line in ("MAIL FROM:<>", f"RCPT TO:<{address(1)}>", f"RCPT TO:<{USER}>"):
+            self.assertEqual(lmtp.code_for(line.encode()), 250)
+        self.assertEqual(lmtp.code_for(b"DATA"), 354)
+        lmtp.send(stuffed(mail.message("to both")))
+        self.assertEqual([lmtp.reply()[0] for _ in range(2)], [250, 250])
+        reader.ok("SELECT Other")
+        for node in self.cluster.nodes:
+            node.fault("slow", delay_ms=0)
+        self.assertIn(b"a OK", next(line for line in session.input if line.startswith(b"a ")))
+        counts = [reader.status(name)["MESSAGES"] for name in ("INBOX", "Copies")]
+        self.assertEqual(counts, [(15 << 13) + 1, 15 << 13])
+
     def test_no_delivery_waits_on_for_a_sender_that_has_left_or_beside_another_accounts(self):
         session, second = self.prepare_long_copy(users=2, delay_ms=500)
+        # Only the copy's end can tell that more mail fits in this, so deliveries have to wait for it.
+        quota = 2 * session.status("INBOX", "SIZE")["SIZE"] + 1_000_000
+        self.assertEqual(self.cluster.command("user quota", USER, str(quota)).returncode, 0)
         leaver, shared = second.lmtp(), second.lmtp(timeout=300)
         leaver.begin(USER)
         for line in ("MAIL FROM:<>", f"RCPT TO:<{address(1)}>", f"RCPT TO:<{USER}>"):

@@ -4,7 +4,6 @@ import contextlib
 import socket
 import unittest
 
-import test_behind_long_changes
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
@@ -121,27 +120,6 @@ class SlowProxyAndAFetch(ClusterCase):
     @unittest.expectedFailure
     def test_a_fetch_that_a_proxy_held_back_marks_no_mail_as_read(self):
         self.assertNotIn("\\Seen", self.flags)
-
-
-class BehindALongChange(ClusterCase):
-    prepare_long_copy = test_behind_long_changes.SlowDisks.prepare_long_copy
-
-    def setUp(self):
-        super().setUp()
-        session, second = self.prepare_long_copy(users=2, delay_ms=500)
-        lmtp = second.lmtp(timeout=300)
-        for line in ("MAIL FROM:<>", f"RCPT TO:<{address(1)}>", f"RCPT TO:<{USER}>"):
-            self.assertEqual(lmtp.code_for(line.encode()), 250)
-        session.socket.sendall(b"a COPY 1:* Copies\r\n")
-        self.assertIn(b"Still working", session.input.readline())
-        self.assertEqual(lmtp.code_for(b"DATA"), 354)
-        lmtp.send(stuffed(mail.message("to both")))
-        self.codes = [lmtp.reply()[0] for _ in range(2)]
-
-    # Known issue: LMTP answers in order, so a longer wait could hold up another account's 250.
-    @unittest.expectedFailure
-    def test_a_message_for_several_accounts_waits_for_a_long_change(self):
-        self.assertEqual(self.codes, [250, 250])
 
 
 class HalfClosedScript(ClusterCase):

@@ -334,6 +334,7 @@ pub fn every_request() -> Vec<Request> {
         folder,
         uid_next: Uid(4),
         known: (ModSeq(2), Uid(1)),
+        round: None,
     });
     (queries.into_iter().chain(listings).map(Operation::Query))
         .chain(changes.map(Operation::Change))

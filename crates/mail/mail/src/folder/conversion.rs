@@ -18,6 +18,7 @@ use crate::folder::flag_runs::{self, RUNS_LEVEL};
 use crate::folder::rows::Rows;
 use crate::job::Result;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
+use crate::job::stop::unless_damaged;
 use crate::schema::keys::{self, ChangeList};
 use crate::schema::{CHUNK_UIDS, Conversion, FlagChunk, FolderState, Intent, RunFlags, Task};
 use crate::schema::{level, records};
@@ -34,7 +35,13 @@ const STEP_BYTES: u64 = 16 * PAGE_BYTES as u64;
 
 /// Before the database's level is raised to `level`.
 pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
-    match level >= RUNS_LEVEL && !level::allows(pages, RUNS_LEVEL)? {
+    if level < RUNS_LEVEL || level::allows(pages, RUNS_LEVEL)? {
+        return Ok(());
+    }
+    let first_account =
+        unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?;
+    // Mailboxes work unconverted, so no mail waits for a damaged page here.
+    match first_account != Some(None) && unless_damaged(under_way(pages))?.is_some() {
         true => records::put(pages, TREE, KEY, &Conversion::default()),
         false => Ok(()),
     }
