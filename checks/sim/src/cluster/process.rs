@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
-use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
+use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Assignment, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Enrolment, Poll};
 use candor_replica::{
-    HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
+    HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK,
 };
 use candor_store::sabotage::Sabotage;
 use candor_store::{
@@ -19,7 +19,7 @@ use rand::RngExt;
 
 use super::Path;
 use super::room::Room;
-use super::router::{Attempt, Router, Routing};
+use super::router::{Attempt, Proving, Router, Routing};
 use super::swarm::Swarm;
 use super::world::{Cluster, Run};
 
@@ -40,7 +40,7 @@ pub(super) enum Local {
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// The answer to the request with that number.
     Coordinator(u64, Option<CoordinatorReply>),
-    Call(Attempt, Box<Call>, Option<Witness>),
+    Call(Attempt, Box<Call>, Proving),
     Routing(Routing),
     /// A client is ready for its next errand.
     Wake(usize),
@@ -217,7 +217,7 @@ impl Cluster {
                 self.input(node, Input::Coordinator(reply));
             }
             Local::Coordinator(..) => {}
-            Local::Call(attempt, call, witness) => self.take_call(node, attempt, *call, witness),
+            Local::Call(attempt, call, proving) => self.take_call(node, attempt, *call, proving),
             Local::Routing(routing) => self.route(node, routing),
             Local::Wake(client) => self.wake_client(node, client),
         }
@@ -279,7 +279,7 @@ impl Cluster {
         }
     }
 
-    fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call, witness: Option<Witness>) {
+    fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call, proving: Proving) {
         if let Some(epoch) = self.nodes[node].replica().and_then(Replica::serving) {
             self.logs.timelines.note_call(attempt.errand, epoch);
         }
@@ -290,7 +290,7 @@ impl Cluster {
         };
         process.next_ticket += 1;
         process.tickets.insert(Ticket(process.next_ticket), attempt);
-        database.submit(clock, Ticket(process.next_ticket), call, witness);
+        proving.submit(database, clock, Ticket(process.next_ticket), call);
         self.drive(node);
     }
 
@@ -324,10 +324,13 @@ impl Cluster {
             match output {
                 Output::Action(action) => self.act(node, action),
                 Output::Reply(ticket, result) => {
-                    let is_overtaken = matches!(result, Err(Refusal::Overtaken(..)));
-                    self.totals.add(Path::ChangeOvertaken, is_overtaken.into());
                     let attempt = self.process(node).tickets.remove(&ticket);
-                    self.respond(node, attempt.expect("a call gets one reply"), Some(result));
+                    self.reply(
+                        node,
+                        attempt.expect("a call gets one reply"),
+                        ticket,
+                        result,
+                    );
                 }
                 Output::Changed(_) => {}
                 Output::Renewed(page, _) => {

@@ -1,6 +1,8 @@
 //! Carries calls between the nodes. The rules for sending them are the product's, `candor_router`.
 //! This file does what the host does around them: links, relays, timers and news of the active.
 
+mod witnessed;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ use super::process::{Local, TIMER_SLACK};
 use super::swarm::millis;
 use super::workload::Errand;
 use super::world::{Cluster, Event, MACHINES, NODES, Run};
+pub(super) use witnessed::Proving;
+use witnessed::{Gathered, Witnessing};
 
 /// One sending of one call. Only a call's latest attempt is listened to.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +38,7 @@ pub(super) enum Routing {
     /// `None` if there will be no answer.
     Response(Attempt, Option<Box<Result<Reply, Refusal>>>),
     Timer(Attempt),
+    Witnessing(Attempt, Witnessing),
     Assigned(Assignment),
     /// A copy has applied a record of this epoch, and follows this leader.
     Epoch(Epoch, Option<NodeId>),
@@ -48,6 +53,7 @@ struct Pending {
     asked: Option<NodeId>,
     went_unanswered: bool,
     first_epoch: Epoch,
+    gathered: Option<Gathered>,
 }
 
 pub(super) struct Router {
@@ -60,6 +66,7 @@ pub(super) struct Router {
     told_epoch: Epoch,
     was_serving: bool,
     strands_next_change: bool,
+    hears_of_epochs: bool,
 }
 
 impl Router {
@@ -76,6 +83,7 @@ impl Router {
             told_epoch: Epoch(0),
             was_serving: false,
             strands_next_change: false,
+            hears_of_epochs: true,
         }
     }
 
@@ -118,6 +126,7 @@ impl Cluster {
             asked: None,
             went_unanswered: false,
             first_epoch,
+            gathered: None,
         };
         process.router.pending.insert(client, pending);
         self.take_step(node, client, step);
@@ -146,6 +155,7 @@ impl Cluster {
                     && pending.asked.take().is_some()
                 {
                     pending.went_unanswered |= result.is_none();
+                    pending.gathered = None;
                     let event = result.map_or(CallEvent::NoAnswer, |it| CallEvent::Answer(*it));
                     self.step_call(node, attempt.client, event);
                 }
@@ -155,7 +165,9 @@ impl Cluster {
                     self.step_call(node, attempt.client, CallEvent::Timer);
                 }
             }
+            Routing::Witnessing(attempt, news) => self.go_on_witnessing(node, attempt, news),
             Routing::Assigned(assignment) => self.update_route(node, |it| it.assigned(assignment)),
+            Routing::Epoch(..) if !self.process(node).router.hears_of_epochs => {}
             Routing::Epoch(epoch, active) => {
                 self.update_route(node, |route| route.heard_of(epoch, active));
             }
@@ -210,6 +222,11 @@ impl Cluster {
             let response = Routing::Response(attempt, result.map(Box::new));
             self.after(delay, Event::Local(asker, Local::Routing(response)));
         }
+    }
+
+    /// Until it restarts, its router learns of a failover only from the coordinator, or by asking.
+    pub fn lose_news_of_epochs(&mut self, node: NodeId) {
+        self.process(node).router.hears_of_epochs = false;
     }
 
     pub(super) fn strand_next_change(&mut self, node: NodeId) {
@@ -286,7 +303,11 @@ impl Cluster {
         {
             self.totals.hit(Path::ChangeStranded);
             let delay = millis(&mut self.random, 200, 8_000);
-            self.tell(way.to, delay, Local::Call(attempt, call, None));
+            self.tell(
+                way.to,
+                delay,
+                Local::Call(attempt, call, Proving::ByActive(None)),
+            );
             return self.after(Duration::ZERO, Event::Relief(Relief::Restart(node)));
         }
         match way.through {
@@ -303,7 +324,15 @@ impl Cluster {
         let witness = self.nodes[node].replica().and_then(|it| it.witness());
         // A real node has no witness to send when its copy is busy.
         let witness = witness.filter(|_| is_query && !attempt.number.is_multiple_of(4));
-        self.send_question(node, to, attempt, Local::Call(attempt, call, witness));
+        if witness.is_none() {
+            return self.ask_without_witness(node, to, attempt, call);
+        }
+        self.send_question(
+            node,
+            to,
+            attempt,
+            Local::Call(attempt, call, Proving::ByActive(witness)),
+        );
     }
 
     fn send_question(&mut self, node: NodeId, to: NodeId, attempt: Attempt, question: Local) {

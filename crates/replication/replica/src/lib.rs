@@ -30,6 +30,7 @@ mod standing;
 mod status;
 mod succession;
 mod vouch;
+mod witnesses;
 
 /// The decisions of a failover, as pure functions, so that a model checker can search with them.
 pub mod decisions {
@@ -58,3 +59,4 @@ pub use replica::Replica;
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
 pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, Voters, Watched};
+pub use witnesses::Witnesses;

@@ -353,6 +353,14 @@ impl Replica {
         Some(Witness { node, session })
     }
 
+    /// Any of these would prove a read that begins now.
+    pub fn witnesses(&self) -> crate::Witnesses {
+        match &self.role {
+            Role::Active(active) => active.witnesses(&self.cx),
+            _ => crate::Witnesses::default(),
+        }
+    }
+
     pub fn is_proven(&self, proof: Proof) -> bool {
         matches!(&self.role, Role::Active(active) if active.is_proven(proof))
     }

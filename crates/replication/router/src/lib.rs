@@ -14,8 +14,10 @@ mod route;
 #[cfg(test)]
 mod tests;
 mod way;
+mod witness;
 
 pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
 pub use route::Route;
 pub use way::Way;
+pub use witness::WITNESS_TIMEOUT;

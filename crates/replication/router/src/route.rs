@@ -25,6 +25,7 @@ pub struct Route {
     pub(crate) era: Era,
     pub(crate) seen: CommitPoint,
     confirmed: Lsn,
+    pub(crate) failed_witness: Option<NodeId>,
 }
 
 impl Route {
@@ -43,6 +44,7 @@ impl Route {
             era: Era::default(),
             seen: CommitPoint::default(),
             confirmed: Lsn::NEVER,
+            failed_witness: None,
         }
     }
 

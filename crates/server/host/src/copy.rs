@@ -228,9 +228,10 @@ impl HostedCopy {
             open.database.set_time(host.time_for_records());
             while let Some(output) = open.database.poll(now) {
                 let (ticket, response) = match output {
-                    Output::Reply(Ticket(ticket), result) => {
-                        (ticket, Response::Call(result.into()))
-                    }
+                    Output::Reply(Ticket(ticket), result) => (
+                        ticket,
+                        Response::of_call(result, open.database.take_witnesses(Ticket(ticket))),
+                    ),
                     Output::Action(Action::ChoreDone(ChoreId(ticket), report)) => {
                         (ticket, report.map_or(Response::Nothing, Response::Chore))
                     }
@@ -388,13 +389,12 @@ impl State {
                 Work::Question(Question::Call(database, call, interest, witness), asker),
                 Ok(open),
             ) => {
-                // Before the read, so that no commit can fall between the two.
-                if let Some(interest) = interest {
-                    let forgotten = open.note_interest(&call, &asker, interest).into_iter();
-                    (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
-                }
-                let ticket = Ticket(open.ticket_for(asker));
+                let ticket = open.ticket_for_call(database, &call, interest, asker, outgoing);
                 open.database.submit(now, ticket, *call, witness);
+            }
+            (Work::Question(Question::UnprovenCall(database, call, interest), asker), Ok(open)) => {
+                let ticket = open.ticket_for_call(database, &call, interest, asker, outgoing);
+                open.database.submit_unproven(now, ticket, *call);
             }
             (Work::Question(Question::Chore(_, chore), asker), Ok(open)) => {
                 let id = ChoreId(open.ticket_for(asker));
@@ -413,22 +413,25 @@ impl Open {
         self.next_ticket
     }
 
-    /// Returns those whose interests were dropped to make room.
-    fn note_interest(
+    /// Notes the interest before the read, so that no commit can fall between the two.
+    fn ticket_for_call(
         &mut self,
+        database: DatabaseId,
         call: &Call,
-        asker: &Asker,
-        interest: Interest,
-    ) -> BTreeSet<Recipient> {
-        if self.database.replica().serving().is_none() {
-            return BTreeSet::new();
+        interest: Option<Interest>,
+        asker: Asker,
+        outgoing: &mut Outgoing,
+    ) -> Ticket {
+        if let Some(interest) = interest.filter(|_| self.database.replica().serving().is_some()) {
+            let (node, account) = (call.id.origin, call.request.account.key());
+            let recipient = match asker {
+                Asker::Here(_) => Recipient::direct(node),
+                Asker::Peer(hop, _) => Recipient { node, hop },
+            };
+            let forgotten = self.interests.add(account, recipient, interest).into_iter();
+            (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
         }
-        let node = call.id.origin;
-        let recipient = match *asker {
-            Asker::Here(_) => Recipient::direct(node),
-            Asker::Peer(hop, _) => Recipient { node, hop },
-        };
-        (self.interests).add(call.request.account.key(), recipient, interest)
+        Ticket(self.ticket_for(asker))
     }
 
     fn epoch_word(&self, database: DatabaseId) -> Word {

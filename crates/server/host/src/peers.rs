@@ -151,7 +151,9 @@ impl Host {
     /// the frame that brought it, if one did.
     fn sort(&self, question: Question, bytes: usize, asker: Asker) -> Option<(DatabaseId, Work)> {
         match question {
-            Question::Call(database, ..) | Question::Chore(database, _)
+            Question::Call(database, ..)
+            | Question::UnprovenCall(database, ..)
+            | Question::Chore(database, _)
                 if self.0.copies.contains_key(&database) =>
             {
                 return Some((database, Work::Question(question, asker)));
@@ -173,6 +175,7 @@ impl Host {
                 self.obey_force(database, &loss, floor);
                 self.respond(asker, Response::Nothing);
             }
+            Question::Witness(database) => self.respond(asker, self.tell_witness(database)),
             Question::History(database) => self.respond(asker, self.tell_history(database)),
             Question::Confirmed(database) => self.respond(asker, self.tell_confirmed(database)),
             Question::SetAside(database, it) => self.answer_from_set_aside(database, it, asker),

@@ -1,5 +1,7 @@
 //! Drives `candor_router`, which has the rules for sending calls, with this node's links and clock.
 
+mod witnessed;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::Host;
 use crate::push::Lookouts;
-use crate::wire::{Question, Response};
+use crate::wire::Question;
 
 /// So much of the time that a client takes to show that it waits does not count against its call.
 const MAX_PROBING: Duration = Duration::from_secs(60);
@@ -156,13 +158,10 @@ impl Host {
                 _ = active_changed.changed() => Event::ActiveChanged,
                 () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
             };
-            let links = Links {
-                nodes: &self.nodes(),
-                is_up: &|node| self.is_up(node),
-                is_suspect: &|node| self.is_suspect(node),
-            };
             let now = started.elapsed();
-            step = route.update(|route| route.step(&mut pending.call, now, event, links));
+            step = self.with_links(|links| {
+                route.update(|route| route.step(&mut pending.call, now, event, links))
+            });
         }
     }
 
@@ -174,18 +173,37 @@ impl Host {
         request: &Request,
         wants_hint: bool,
     ) -> Event {
-        let request = request.clone();
-        let call = Box::new(Call { id, request });
-        let first_hop = way.through.unwrap_or(way.to);
-        let interest = wants_hint.then(|| self.route(database).lookouts.interest(first_hop));
-        let question = match way.through {
-            Some(_) => Question::Relay(way.to, database, call, interest),
-            None => self.question_for(database, call, interest),
+        let make_call = || {
+            let request = request.clone();
+            Box::new(Call { id, request })
         };
-        match self.ask(first_hop, question).await {
-            Response::Call(result) => Event::Answer(*result),
-            _ => Event::NoAnswer,
+        let (route, first_hop) = (self.route(database), way.through.unwrap_or(way.to));
+        let interest = wants_hint.then(|| route.lookouts.interest(first_hop));
+        let question = match way.through {
+            Some(_) => Question::Relay(way.to, database, make_call(), interest),
+            None => self.question_for(database, make_call(), interest),
+        };
+        let Question::Call(_, mut call, _, None) = question else {
+            return self.ask(first_hop, question).await.into();
+        };
+        let acker = self.with_links(|links| route.read(|it| it.choose_witness(&call, way, links)));
+        if let Some(acker) = acker {
+            // Boxed, or every session's future would have room for it.
+            match Box::pin(self.read_witnessed(database, [way.to, acker], call, interest)).await {
+                Some(event) => return event,
+                None => call = make_call(),
+            }
         }
+        let question = Question::Call(database, call, interest, None);
+        self.ask(first_hop, question).await.into()
+    }
+
+    fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {
+        work(Links {
+            nodes: &self.nodes(),
+            is_up: &|node| self.is_up(node),
+            is_suspect: &|node| self.is_suspect(node),
+        })
     }
 }
 

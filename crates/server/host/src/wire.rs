@@ -10,7 +10,7 @@ use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{
     Chore, ChoreReport, EpochHistory, HealthMessage, Loss, Message, MoveOrder, NodeId, NodeMemory,
-    NotRestored, Poll, Vote, Witness,
+    NotRestored, Poll, Vote, Witness, Witnesses,
 };
 use candor_store::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,9 @@ pub(crate) enum Question {
     /// By the node's own wall clock.
     Time,
     Restore(DatabaseId, crate::restoring::Ask),
+    /// A query whose asker also asks an acker for its witness.
+    UnprovenCall(DatabaseId, Box<Call>, Option<Interest>),
+    Witness(DatabaseId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +104,9 @@ pub(crate) enum Response {
     Memory(NodeMemory),
     Time(UnixMs),
     Restore(crate::restoring::Told),
+    /// No client may hear it without the word of one of these.
+    Unproven(Box<Result<Reply, Refusal>>, Witnesses),
+    Witness(Witness),
 }
 
 impl Frame {
@@ -143,7 +149,7 @@ impl Frame {
                 ) => visit(0, &mut message.last_piece),
                 _ => {}
             },
-            Self::Respond(_, Response::Call(result)) => {
+            Self::Respond(_, Response::Call(result) | Response::Unproven(result, _)) => {
                 match result.as_mut().as_mut().map(|it| &mut it.answer) {
                     Ok(Answer::Content(content)) => visit(0, &mut content.bytes),
                     Ok(Answer::Messages { messages, .. }) => {

@@ -21,6 +21,8 @@ pub enum Sabotage {
     TrustRestartedDisk,
     /// The active answers reads without asking whether it still is the active.
     ReadWithoutProof,
+    /// A node accepts a read on the word of an acker that has since followed another active.
+    AcceptAnySession,
     /// The active writes a transaction's pages to their places before it has committed.
     FlushUncommitted,
     /// A change that is sent again gets a new id.

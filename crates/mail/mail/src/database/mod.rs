@@ -17,6 +17,7 @@ mod steps;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
+mod unproven;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use candor_replica::{Action, Input, Proof, Replica, Witness};
+use candor_replica::{Action, Input, Proof, Replica, Witness, Witnesses};
 use candor_store::{Epoch, JobId, PageId, Position};
 
 use crate::folder::recent::Claims;
@@ -89,6 +90,8 @@ pub struct Database {
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
+    /// The queries that their askers are to prove.
+    unproven: BTreeMap<Ticket, Witnesses>,
     /// Changes wait until a new active knows which mailboxes are quarantined.
     awaiting_quarantine: BTreeSet<JobId>,
     /// Long changes that were answered `Advancing`, and have not been asked for again.
@@ -119,6 +122,7 @@ impl Database {
             awaiting_commit: VecDeque::new(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
+            unproven: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
             unattended: BTreeSet::new(),
             late_changes: LateChanges::default(),

@@ -59,6 +59,7 @@ impl Database {
         if self.advance(attempt, next) {
             self.note_effects(attempt);
             self.prepare_answer(attempt);
+            self.prove_if_claiming(id);
             self.schedule(attempt);
         }
     }

@@ -19,7 +19,7 @@ use super::{Active, Feed};
 use crate::context::Context;
 use crate::invariant::invariant;
 use crate::message::Ack;
-use crate::{Assignment, InstanceId, NodeId, NotedCommit, Notice, Proof};
+use crate::{Assignment, InstanceId, NodeId, NotedCommit, Notice, Proof, Witness, Witnesses};
 
 #[derive(Default)]
 pub(super) struct Ackers {
@@ -68,6 +68,15 @@ impl Ackers {
 }
 
 impl Active {
+    pub fn witnesses(&self, cx: &Context) -> Witnesses {
+        let counted = self.ackers.counted(&self.feeds, cx);
+        Witnesses(
+            counted
+                .map(|(node, Ack { session, .. })| Witness { node, session })
+                .collect(),
+        )
+    }
+
     pub(super) fn check_ackers(&self, cx: &Context) {
         let (listed, marks) = (&self.assignment.ackers, &self.ackers.marks);
         invariant!(
