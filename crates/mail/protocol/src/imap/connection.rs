@@ -72,6 +72,8 @@ pub struct Connection<T> {
     pub out: Output,
     /// What the command holds besides its output.
     held_bytes: usize,
+    /// And what it has asked for in advance.
+    pub ahead_bytes: usize,
     reader: Option<Arc<Reader>>,
     pub settings: Arc<Settings>,
 }
@@ -88,6 +90,7 @@ impl<T: Transport> Connection<T> {
             is_broken: false,
             out: Output::default(),
             held_bytes: 0,
+            ahead_bytes: 0,
             reader: None,
             settings,
         }
@@ -114,6 +117,7 @@ impl<T: Transport> Connection<T> {
         self.input.shrink();
         self.out.shrink();
         self.hold_nothing();
+        self.ahead_bytes = 0;
         self.skip_rest_of_command(limits).await?;
         let mut lines = 0;
         loop {
@@ -235,7 +239,7 @@ impl<T: Transport> Connection<T> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.out.held_bytes() + self.held_bytes
+        self.out.held_bytes() + self.held_bytes + self.ahead_bytes
     }
 
     pub fn hold_nothing(&mut self) {

@@ -7,6 +7,7 @@ use candor_mail::{Answer, FolderId, Message, Operation, PIECE_BYTES, Packed, Que
 use candor_mime::{BadStructure, Envelope, Structure};
 
 use super::outcome::Failure;
+use super::read_ahead::ReadAhead;
 use super::user::User;
 use crate::{MailService, pace};
 
@@ -30,12 +31,15 @@ fn unreadable(message: &Message, error: BadStructure) -> Failure {
     Failure::No("SERVERBUG", "The structure of a message is unreadable")
 }
 
-/// Holds one piece at a time: at first, the one that came with the row.
+/// Holds one piece at a time: at first, the one that came with the row. Within a long range, the next is on its way.
 pub struct Content<'a, S> {
     user: &'a User<S>,
     folder: FolderId,
     uid: Uid,
     piece: Packed,
+    /// The piece after it.
+    ahead: Option<ReadAhead>,
+    has_asked: bool,
     /// The part of the piece that was last unpacked.
     block: Bytes,
     block_from: u64,
@@ -50,6 +54,8 @@ impl<'a, S: MailService> Content<'a, S> {
             folder,
             uid: message.uid,
             piece: std::mem::take(&mut message.content),
+            ahead: None,
+            has_asked: false,
             block: Bytes::new(),
             block_from: 0,
             besides_bytes: 0,
@@ -61,7 +67,8 @@ impl<'a, S: MailService> Content<'a, S> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.piece.bytes.len() + self.unpacked_bytes()
+        let ahead_bytes = self.ahead.as_ref().map_or(0, |_| ReadAhead::HELD_BYTES);
+        self.piece.bytes.len() + self.unpacked_bytes() + ahead_bytes
     }
 
     /// Whether this byte of the message can be had without asking the store.
@@ -109,8 +116,7 @@ impl<'a, S: MailService> Content<'a, S> {
             }
             self.block = Bytes::new();
             if !self.holds(range.start) {
-                self.piece = Packed::default();
-                self.piece = self.read(range.start, wanted).await?;
+                Box::pin(self.read(range)).await?;
             }
             (self.block_from, self.block) = self.piece.unpack_at(range.start).map_err(|error| {
                 tracing::error!(%error, uid = self.uid.0, "a message's stored bytes are unreadable");
@@ -123,22 +129,40 @@ impl<'a, S: MailService> Content<'a, S> {
         Ok(Some(self.block.slice(start..start + length as usize)))
     }
 
-    async fn read(&self, offset: u64, wanted: u64) -> Result<Packed, Failure> {
-        let query = Query::Content {
+    /// Replaces the piece with one that holds the start of `range`.
+    async fn read(&mut self, range: &Range<u64>) -> Result<(), Failure> {
+        let reads_on = std::mem::take(&mut self.piece).range().end == range.start;
+        let early = match self.ahead.take().filter(|_| reads_on) {
+            Some(ahead) => ahead.reply(None).await,
+            None => None,
+        };
+        let answer = match early {
+            Some(reply) => reply.map(|it| it.answer),
+            None => {
+                let operation = Operation::Query(self.query(range));
+                self.user.ask_holding(operation, self.besides_bytes).await
+            }
+        };
+        self.piece = match answer {
+            Ok(Answer::Content(piece)) if !piece.bytes.is_empty() => piece,
+            Ok(other) => return Err(Failure::unexpected(other)),
+            Err(Refusal::NoSuchFolder) => return Err(Failure::FOLDER_GONE),
+            Err(refusal) => return Err(refusal.into()),
+        };
+        let rest = self.piece.range().end..range.end;
+        // Only for a reader that has shown that it takes whole pieces.
+        if std::mem::replace(&mut self.has_asked, true) && reads_on && !rest.is_empty() {
+            self.ahead = ReadAhead::start(self.user, self.query(&rest), None).await;
+        }
+        Ok(())
+    }
+
+    fn query(&self, range: &Range<u64>) -> Query {
+        Query::Content {
             folder: self.folder,
             uid: self.uid,
-            offset,
-            length: wanted.clamp(LEAST_READ_BYTES, PIECE_BYTES as u64),
-        };
-        match self
-            .user
-            .ask_holding(Operation::Query(query), self.besides_bytes)
-            .await
-        {
-            Ok(Answer::Content(piece)) if !piece.bytes.is_empty() => Ok(piece),
-            Ok(other) => Err(Failure::unexpected(other)),
-            Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
-            Err(refusal) => Err(refusal.into()),
+            offset: range.start,
+            length: (range.end - range.start).clamp(LEAST_READ_BYTES, PIECE_BYTES as u64),
         }
     }
 }

@@ -20,6 +20,7 @@ mod outflow;
 mod output;
 pub(crate) mod per_account;
 mod progress;
+mod read_ahead;
 mod recent;
 mod rows;
 mod search_budget;

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use candor_mail::{Address, Query, Refusal};
+use candor_mail::{Address, PIECE_BYTES, Query, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::timeout;
@@ -227,6 +227,15 @@ impl Reader {
                     ..
                 }
         )
+    }
+
+    /// Whether a session may hold a second reply. Never where that could get another one dropped.
+    pub fn may_read_ahead(&self) -> bool {
+        let shared = &self.outflow.0;
+        let own_bytes = self.held_bytes.load(Relaxed) + 4 * PIECE_BYTES;
+        own_bytes <= shared.limit_bytes / SHARES
+            && self.outflow.held_bytes() < shared.limit_bytes / 4
+            && shared.reads.load(Relaxed) < MAX_LARGE_READS
     }
 
     /// For work that may wait behind a long change. None if the session must give up `held_bytes`.

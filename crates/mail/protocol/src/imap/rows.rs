@@ -1,8 +1,9 @@
 //! Reads many messages' rows, a reply's worth at a time.
 
-use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet};
+use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet, Watch};
 
 use super::outcome::Failure;
+use super::read_ahead::ReadAhead;
 use super::selection::Selection;
 use super::view::{Telling, View};
 use crate::{MailService, Transport};
@@ -23,6 +24,9 @@ pub struct Rows {
     ready: Vec<Message>,
     unread: UidSet,
     batch: Option<u32>,
+    ahead: Option<ReadAhead>,
+    /// The view's, just after the last reply.
+    last_watch: Option<Watch>,
 }
 
 impl Rows {
@@ -33,6 +37,8 @@ impl Rows {
             ready: Vec::new(),
             unread: uids,
             batch: None,
+            ahead: None,
+            last_watch: None,
         }
     }
 
@@ -63,7 +69,7 @@ impl Rows {
         }
         messages.retain(|message| wanted.contains(message.uid.0));
         let mut rows = Self::of(wanted, extras);
-        rows.ready = messages;
+        (rows.ready, rows.last_watch) = (messages, Some(selection.view.watch()));
         rows.advance(next);
         Ok(rows)
     }
@@ -83,15 +89,36 @@ impl Rows {
             selection.tell_flag_changes().await?;
         }
         selection.connection.make_room().await?;
+        // A caller that makes news between two replies would spoil each call that is made early. And
+        // nothing is read ahead for a client that has yet to take a first reply.
+        let may_read_ahead = self.last_watch == Some(selection.view.watch());
+        let (query, beyond) = self.next_query(selection.view);
+        let early = match self.ahead.take() {
+            Some(ahead) => selection.take(ahead).await,
+            None => None,
+        };
+        let (messages, next) = unpack(match early {
+            Some(answer) => answer?,
+            None => selection.query(query).await?,
+        })?;
+        self.advance(next.or(beyond));
+        self.last_watch = Some(selection.view.watch());
+        if may_read_ahead && !self.unread.is_empty() {
+            let (query, _) = self.next_query(selection.view);
+            self.ahead = ReadAhead::start(selection.user, query, selection.watch()).await;
+        }
+        selection.connection.ahead_bytes = self.ahead.as_ref().map_or(0, |_| ReadAhead::HELD_BYTES);
+        Ok(Some(messages))
+    }
+
+    /// With the first UID that it leaves for later.
+    fn next_query(&self, view: &View) -> (Query, Option<Uid>) {
         let mut asked = self.unread.clone();
         let beyond = self.batch.and_then(|messages| asked.select(messages));
         if let Some(beyond) = beyond {
             asked.remove_range(beyond..);
         }
-        let query = query(selection.view, asked, self.extras);
-        let (messages, next) = unpack(selection.query(query).await?)?;
-        self.advance(next.or(beyond.map(Uid)));
-        Ok(Some(messages))
+        (query(view, asked, self.extras), beyond.map(Uid))
     }
 
     /// Gives the client the flags of each message.

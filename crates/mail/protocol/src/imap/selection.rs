@@ -1,11 +1,12 @@
 //! What a command has to work with while a folder is selected.
 
-use candor_mail::{Answer, Change, ModSeq, Operation, Query, Refusal, Uid, UidSet};
+use candor_mail::{Answer, Change, ModSeq, Operation, Query, Refusal, Uid, UidSet, Watch};
 
 use super::connection::Connection;
 use super::outcome::Failure;
+use super::read_ahead::ReadAhead;
 use super::syntax::Target;
-use super::user::User;
+use super::user::{User, take_news};
 use super::view::{Telling, View};
 use crate::{MailService, Transport, pace};
 
@@ -26,7 +27,23 @@ pub struct Selection<'a, T, S> {
 impl<T: Transport, S: MailService> Selection<'_, T, S> {
     /// Asks about the selected folder, and takes in its news.
     pub async fn query(&mut self, query: Query) -> Result<Answer, Failure> {
-        match self.ask(Operation::Query(query)).await {
+        let result = self.ask(Operation::Query(query)).await;
+        self.unless_folder_gone(result)
+    }
+
+    /// The same, for a query that was sent earlier. `None` if it must be sent again.
+    pub async fn take(&mut self, ahead: ReadAhead) -> Option<Result<Answer, Failure>> {
+        let result = ahead.reply(self.watch()).await?;
+        let result = result.map(|it| take_news(*it, Some(self.view), &mut self.connection.out));
+        Some(self.unless_folder_gone(result))
+    }
+
+    pub fn watch(&self) -> Option<Watch> {
+        (!self.view.is_opening).then(|| self.view.watch())
+    }
+
+    fn unless_folder_gone(&self, result: Result<Answer, Refusal>) -> Result<Answer, Failure> {
+        match result {
             Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
             _ if self.view.is_folder_gone() => Err(Failure::FOLDER_GONE),
             result => Ok(result?),

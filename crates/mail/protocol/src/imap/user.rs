@@ -1,7 +1,7 @@
 use std::sync::{Arc, OnceLock};
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
-use candor_mail::{Namespace, Query};
+use candor_mail::{Namespace, Query, Watch};
 
 use super::connection::{Connection, Fetcher};
 use super::outcome::Failure;
@@ -11,6 +11,7 @@ use super::view::View;
 use crate::{MailService, Transport};
 
 /// The way to the mail of the account that has logged in, and to no other's.
+#[derive(Clone)]
 pub struct User<S> {
     pub service: S,
     pub account: Address,
@@ -117,7 +118,19 @@ impl<S: MailService> User<S> {
         }
     }
 
-    async fn call(&self, mut request: Request, held_bytes: usize) -> Result<Reply, Refusal> {
+    /// For a reply that may be thrown away, and so must claim no \Recent.
+    pub fn peek_request(&self, operation: Operation, watch: Option<Watch>) -> Request {
+        let claims_recent = false;
+        Request {
+            watch: watch.map(|it| Watch {
+                claims_recent,
+                ..it
+            }),
+            ..self.request(operation, None)
+        }
+    }
+
+    pub async fn call(&self, mut request: Request, held_bytes: usize) -> Result<Reply, Refusal> {
         let _turn = match &mut request.operation {
             Operation::Query(query) if Reader::must_admit(query) => {
                 Some(self.reader().admit(query, held_bytes).await?)
@@ -128,7 +141,7 @@ impl<S: MailService> User<S> {
     }
 }
 
-fn take_news(reply: Reply, view: Option<&mut View>, out: &mut Output) -> Answer {
+pub fn take_news(reply: Reply, view: Option<&mut View>, out: &mut Output) -> Answer {
     if let (Some(view), Some(news)) = (view, reply.news) {
         view.absorb(news, out);
     }
