@@ -247,6 +247,21 @@ pub enum Change {
     RaiseLevel { to: u64 },
     /// `Done`, or the refusal `StaleHandover`. It holds only in that timeline of the database.
     Handover(Epoch, HandoverStep),
+    /// `Stored`. Like so many `Store` in turn, but in one transaction, or else `OverLimit`. Those that
+    /// change anything get adjacent MODSEQs, up to `modseq`. `conflicts` has the others' places in the list.
+    StoreEach {
+        folder: FolderId,
+        changes: Vec<FlagChange>,
+    },
+}
+
+pub const MAX_FLAG_CHANGES: usize = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlagChange {
+    pub uids: UidSet,
+    pub edit: FlagEdit,
+    pub flags: Flags,
 }
 
 impl Change {
@@ -262,6 +277,7 @@ impl Change {
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. }
             | Self::Store { .. }
+            | Self::StoreEach { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
             | Self::GiveUp { .. }

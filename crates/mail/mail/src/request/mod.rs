@@ -2,6 +2,7 @@
 
 pub(crate) mod receipts;
 pub(crate) mod replies;
+mod store_each;
 
 use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
@@ -396,6 +397,10 @@ fn apply(
             let edit = Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
             return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::StoreEach { folder, changes } => {
+            let mailbox = open(pages)?;
+            return store_each::apply(pages, mailbox, *folder, changes, stride).map(Some);
         }
         Change::Copy {
             folder,

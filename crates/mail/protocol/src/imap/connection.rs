@@ -15,7 +15,8 @@ use super::input::{Input, Line};
 use super::outcome::Failure;
 use super::outflow::Reader;
 use super::output::Output;
-use super::syntax::{self, Literal};
+use super::pipeline::Pipeline;
+use super::syntax::{self, Command, Literal};
 use crate::alarm::within;
 use crate::service::{PROBE_AFTER_SILENCE, PROBE_AFTER_WAIT, PROBE_TIMEOUT};
 use crate::{Caller, Tls, Transport};
@@ -70,6 +71,7 @@ pub struct Connection<T> {
     has_been_probed: bool,
     is_broken: bool,
     pub out: Output,
+    pub pipeline: Pipeline,
     /// What the command holds besides its output.
     held_bytes: usize,
     /// And what it has asked for in advance.
@@ -89,6 +91,7 @@ impl<T: Transport> Connection<T> {
             has_been_probed: false,
             is_broken: false,
             out: Output::default(),
+            pipeline: Pipeline::default(),
             held_bytes: 0,
             ahead_bytes: 0,
             reader: None,
@@ -115,7 +118,9 @@ impl<T: Transport> Connection<T> {
     /// Reads a command. That of an APPEND stops short of the message.
     pub async fn read_command(&mut self, limits: Limits) -> Result<Frame, Failure> {
         self.input.shrink();
-        self.out.shrink();
+        if !self.pipeline.has_next() {
+            self.out.shrink();
+        }
         self.hold_nothing();
         self.ahead_bytes = 0;
         self.skip_rest_of_command(limits).await?;
@@ -142,6 +147,20 @@ impl<T: Transport> Connection<T> {
             let text = self.input.take_command(&line);
             return Ok(Frame { text, is_cut_short });
         }
+    }
+
+    /// Whether more has come behind a command that is in no run yet.
+    pub fn may_look_ahead(&self) -> bool {
+        !self.input.is_empty() && !self.pipeline.has_next() && self.unread.is_none()
+    }
+
+    pub async fn look_ahead(&mut self) {
+        self.input.look_ahead(&mut self.stream).await;
+    }
+
+    /// The next few that [`Self::read_command`] will give, without any wait or failure.
+    pub fn waiting_commands(&self) -> impl Iterator<Item = Command> {
+        (self.input.waiting_lines()).map_while(|line| syntax::parse(line).ok())
     }
 
     /// Reads a short line that is no command. Cancelling loses nothing.
@@ -239,7 +258,7 @@ impl<T: Transport> Connection<T> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.out.held_bytes() + self.held_bytes + self.ahead_bytes
+        self.out.held_bytes() + self.held_bytes + self.ahead_bytes + self.pipeline.held_bytes()
     }
 
     pub fn hold_nothing(&mut self) {
@@ -371,64 +390,4 @@ impl<T: Transport> Caller for Connection<T> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::pin::Pin;
-    use std::task::{Context, Poll};
-
-    use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-
-    use super::*;
-
-    /// Its client has closed its sending half, and has taken all that was written only at that time.
-    struct SlowLine(Instant);
-
-    impl Transport for SlowLine {
-        fn has_hung_up(&self) -> bool {
-            true
-        }
-
-        async fn drain(&mut self) -> io::Result<()> {
-            tokio::time::sleep_until(self.0).await;
-            Ok(())
-        }
-
-        async fn probe(&mut self, _: &[u8]) -> io::Result<()> {
-            self.drain().await
-        }
-    }
-
-    impl AsyncRead for SlowLine {
-        fn poll_read(
-            self: Pin<&mut Self>,
-            _: &mut Context,
-            _: &mut ReadBuf,
-        ) -> Poll<io::Result<()>> {
-            Poll::Ready(Ok(()))
-        }
-    }
-
-    impl AsyncWrite for SlowLine {
-        fn poll_write(
-            self: Pin<&mut Self>,
-            _: &mut Context,
-            bytes: &[u8],
-        ) -> Poll<io::Result<usize>> {
-            Poll::Ready(Ok(bytes.len()))
-        }
-
-        fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-            Poll::Ready(Ok(()))
-        }
-
-        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-            Poll::Ready(Ok(()))
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_fetch_probes_only_once_its_download_has_left() {
-        let line = SlowLine(Instant::now() + 2 * PROBE_TIMEOUT);
-        let mut connection = Connection::new(line, Arc::default());
-        assert!(Fetcher(&mut connection).still_waits(Duration::MAX).await);
-    }
-}
+mod tests;

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::poll_immediate;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::Instant;
@@ -15,6 +16,8 @@ use crate::alarm::Alarm;
 /// All that an idle connection keeps.
 const IDLE_BYTES: usize = 1024;
 const MAX_READ_BYTES: usize = 64 * 1024;
+/// Room for a few hundred pipelined commands.
+const LOOKAHEAD_BYTES: usize = 16 * 1024;
 
 /// What has been read of the current command, and whatever the client sent behind it.
 pub struct Input {
@@ -116,6 +119,32 @@ impl Input {
             self.fill(stream, left.saturating_add(2), deadline).await?;
         }
         Ok(self.buffer.split_to(left.min(self.buffer.len())).freeze())
+    }
+
+    /// Takes in more of what has arrived, without a wait. A failure is left for the next read to find.
+    pub async fn look_ahead(&mut self, stream: &mut (impl AsyncRead + Unpin)) {
+        while self.buffer.len() < LOOKAHEAD_BYTES {
+            self.has_grown = true;
+            self.buffer.reserve(LOOKAHEAD_BYTES);
+            let read = poll_immediate(stream.read_buf(&mut self.buffer));
+            if !matches!(read.await, Some(Ok(1..))) {
+                break;
+            }
+        }
+    }
+
+    /// The whole commands behind one that has been taken, up to the first with a literal.
+    pub fn waiting_lines(&self) -> impl Iterator<Item = &[u8]> {
+        let lines = self.buffer.split_inclusive(|&byte| byte == b'\n');
+        lines.map_while(|line| {
+            let line = line.strip_suffix(b"\n")?;
+            let line = line.strip_suffix(b"\r").unwrap_or(line);
+            (line.len() < LOOKAHEAD_BYTES && Literal::ending(line).is_none()).then_some(line)
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.buffer.is_empty()
     }
 
     /// Gives back the room that a long command needed.

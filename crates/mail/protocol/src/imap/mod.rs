@@ -19,6 +19,7 @@ mod outcome;
 mod outflow;
 mod output;
 pub(crate) mod per_account;
+mod pipeline;
 mod progress;
 mod read_ahead;
 mod recent;

@@ -5,6 +5,7 @@ use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet, Watch};
 use super::outcome::Failure;
 use super::read_ahead::ReadAhead;
 use super::selection::Selection;
+use super::untold::keywords_bytes;
 use super::view::{Telling, View};
 use crate::{MailService, Transport};
 
@@ -12,7 +13,7 @@ use crate::{MailService, Transport};
 const MAX_UNTOLD_BYTES: usize = 256 * 1024;
 
 /// What to read besides a message's flags, date and size, and which messages to leave out.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Extras {
     pub structure: bool,
     pub content_bytes: u64,
@@ -30,6 +31,13 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn already_read(ready: Vec<Message>) -> Self {
+        Self {
+            ready,
+            ..Self::of(UidSet::new(), Extras::default())
+        }
+    }
+
     /// For messages that the view already has. UIDs that no message has are passed over.
     pub fn of(uids: UidSet, extras: Extras) -> Self {
         Self {
@@ -147,7 +155,12 @@ impl Rows {
     }
 }
 
-fn query(view: &View, uids: UidSet, extras: Extras) -> Query {
+pub fn held_bytes(message: &Message) -> usize {
+    let stored = message.structure.len() + message.content.bytes.len();
+    size_of_val(message) + keywords_bytes(&message.flags) + stored
+}
+
+pub fn query(view: &View, uids: UidSet, extras: Extras) -> Query {
     Query::Messages {
         folder: view.folder(),
         uids,
@@ -157,7 +170,7 @@ fn query(view: &View, uids: UidSet, extras: Extras) -> Query {
     }
 }
 
-fn unpack(answer: Answer) -> Result<(Vec<Message>, Option<Uid>), Failure> {
+pub fn unpack(answer: Answer) -> Result<(Vec<Message>, Option<Uid>), Failure> {
     match answer {
         Answer::Messages { messages, next } => Ok((messages, next)),
         other => Err(Failure::unexpected(other)),

@@ -91,7 +91,13 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             // Before the reply goes: once the client has it, all time that passes must count, even
             // if this machine is suspended before the session runs again.
             let limits = self.limits();
-            self.connection.send().await?;
+            self.connection
+                .pipeline
+                .drop_stale_reads(self.selected.as_ref());
+            match self.connection.pipeline.has_next() {
+                true => self.connection.make_room().await?,
+                false => self.connection.send().await?,
+            }
             let frame = self.connection.read_command(limits).await?;
             if self.login.has_expired() {
                 return Err(Failure::TOKEN_EXPIRED);
@@ -204,6 +210,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         };
         // To refuse it would waste the handshake and the login, and the client would repeat them.
         if std::mem::take(&mut self.is_first_command) {
+            return Ok(None);
+        }
+        // The work was done under the pass of its run's first command.
+        if self.connection.pipeline.has_next() {
             return Ok(None);
         }
         let pass = self.service.admit(&user.account, is_change).await;

@@ -82,16 +82,28 @@ impl<S: MailService> User<S> {
         view: Option<&mut View>,
         connection: &mut Connection<impl Transport>,
     ) -> Result<Answer, Refusal> {
+        let reply = self
+            .send_change(change, view.as_deref(), connection)
+            .await?;
+        Ok(take_news(reply, view, &mut connection.out))
+    }
+
+    /// The same, but the news is left to the caller.
+    pub async fn send_change(
+        &self,
+        change: Change,
+        view: Option<&View>,
+        connection: &mut Connection<impl Transport>,
+    ) -> Result<Reply, Refusal> {
         let is_destructive = change.is_destructive();
-        let request = self.request(Operation::Change(change), view.as_deref());
-        let reply = match is_destructive {
+        let request = self.request(Operation::Change(change), view);
+        match is_destructive {
             true => {
                 connection.drain().await?;
-                self.service.call_for(request, connection).await?
+                self.service.call_for(request, connection).await
             }
-            false => connection.keep_alive(self.service.call(request)).await?,
-        };
-        Ok(take_news(reply, view, &mut connection.out))
+            false => connection.keep_alive(self.service.call(request)).await,
+        }
     }
 
     /// Like [`Self::change`], in the middle of a FETCH.

@@ -192,6 +192,13 @@ impl View {
         self.resolve_ranges(target, target.set.within(1, star))
     }
 
+    /// The same, but `None` if new mail or a search could change what `target` names.
+    pub fn resolve_for_good(&self, target: &Target) -> Option<UidSet> {
+        let (set, is_by_uid) = (&target.set, !target.is_by_sequence());
+        let may_grow = set.has_star() || is_by_uid && set.highest_named() >= self.watch.uid_next.0;
+        (!may_grow && !set.has_saved() && self.is_in_range(target)).then(|| self.resolve(target))
+    }
+
     pub fn last_told(&self) -> u32 {
         self.numbered.max().unwrap_or(0)
     }

@@ -14,6 +14,7 @@ mod limits;
 mod list;
 mod multiappend;
 mod outflow;
+mod pipelines;
 mod recent;
 mod resync;
 mod search;

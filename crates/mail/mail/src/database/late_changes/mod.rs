@@ -316,6 +316,9 @@ fn slot(account: AccountKey) -> usize {
 pub(super) fn is_about_messages(change: &Change) -> bool {
     matches!(
         change,
-        Change::Store { .. } | Change::Expunge { .. } | Change::Copy { remove: true, .. }
+        Change::Store { .. }
+            | Change::StoreEach { .. }
+            | Change::Expunge { .. }
+            | Change::Copy { remove: true, .. }
     )
 }

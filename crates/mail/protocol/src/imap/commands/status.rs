@@ -7,6 +7,7 @@ use crate::imap::connection::Connection;
 use crate::imap::names::{put_name, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
+use crate::imap::pipeline;
 use crate::imap::syntax::{Name, StatusItem};
 use crate::imap::user::User;
 use crate::imap::view::View;
@@ -15,16 +16,22 @@ use crate::{MailService, Transport};
 pub async fn status(
     connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
-    view: Option<&mut View>,
+    mut view: Option<&mut View>,
     name: Name,
     items: &[StatusItem],
 ) -> Outcome {
-    let out = &mut connection.out;
-    let name = stored_name(&name, out)?;
-    let query = Operation::Query(Query::Folder { name });
-    let folder = match user.ask_watching(query, view, out).await? {
-        Answer::Folder(folder) => folder,
-        other => return Err(Failure::unexpected(other)),
+    let name = stored_name(&name, &connection.out)?;
+    let prepared = pipeline::status(connection, user, view.as_deref_mut(), &name).await;
+    let (query, out) = (
+        Operation::Query(Query::Folder { name }),
+        &mut connection.out,
+    );
+    let folder = match prepared {
+        Some(folder) => folder?,
+        None => match user.ask_watching(query, view, out).await? {
+            Answer::Folder(folder) => folder,
+            other => return Err(Failure::unexpected(other)),
+        },
     };
     put_status(out, &connection.settings, &folder, items);
     Ok(Done::Plainly)

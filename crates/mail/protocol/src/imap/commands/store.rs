@@ -4,6 +4,7 @@ use candor_mail::{Answer, Change, FlagEdit, Uid, UidSet};
 
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
+use crate::imap::pipeline;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Store, Target};
@@ -19,18 +20,25 @@ pub async fn store(
     if selection.view.is_read_only {
         return Err(Failure::READ_ONLY);
     }
-    let uids = selection.uids_to_change(&command.target).await?;
-    let (known, was_behind) = (selection.view.watch().known.0, selection.view.is_behind());
-    let change = Change::Store {
-        folder: selection.view.folder(),
-        uids: uids.clone(),
-        edit: command.edit,
-        flags: command.flags,
-        unchanged_since: command.unchanged_since,
-    };
-    let (modseq, conflicts) = match selection.change(change).await? {
-        Answer::Stored { modseq, conflicts } => (modseq, conflicts),
-        other => return Err(Failure::unexpected(other)),
+    let progress = |view: &View| (view.watch().known.0, view.is_behind());
+    let (mut known, mut was_behind) = progress(selection.view);
+    let (uids, modseq, conflicts, unchanged) = match pipeline::store(selection, &command).await? {
+        Some(stored) => (stored.uids, stored.modseq, UidSet::new(), stored.unchanged),
+        None => {
+            let uids = selection.uids_to_change(&command.target).await?;
+            (known, was_behind) = progress(selection.view);
+            let change = Change::Store {
+                folder: selection.view.folder(),
+                uids: uids.clone(),
+                edit: command.edit,
+                flags: command.flags,
+                unchanged_since: command.unchanged_since,
+            };
+            match selection.change(change).await? {
+                Answer::Stored { modseq, conflicts } => (uids, modseq, conflicts, None),
+                other => return Err(Failure::unexpected(other)),
+            }
+        }
     };
     // The news shows only a message's latest change. If another came just before ours, it may be
     // hiding behind ours, and then even a silent STORE has to give the flags.
@@ -50,7 +58,10 @@ pub async fn store(
     };
     let mut told = selection.catch_up_telling(telling).await;
     if told.is_ok() {
-        let rows = Rows::of(selection.view.existing_among(owed), Extras::default());
+        let rows = match unchanged {
+            Some(messages) => Rows::already_read(messages),
+            None => Rows::of(selection.view.existing_among(owed), Extras::default()),
+        };
         told = rows.tell_flags(selection).await;
     }
     // The change is saved, so nothing that fails now may make the client think otherwise.

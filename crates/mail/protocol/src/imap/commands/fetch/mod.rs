@@ -12,10 +12,10 @@ use crate::imap::content::{Content, envelope_of, structure_of};
 use crate::imap::enabled::Enabled;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
-use crate::imap::rows::{Extras, Rows};
+use crate::imap::pipeline;
+use crate::imap::rows::{Extras, Rows, held_bytes};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
-use crate::imap::untold::keywords_bytes;
 use crate::imap::view::View;
 use crate::{MailService, Transport, pace};
 
@@ -27,6 +27,7 @@ pub async fn fetch(
     command: &Fetch,
 ) -> Outcome {
     let target = &command.target;
+    let prepared = pipeline::fetch(selection, command, extras).await;
     let mut extras = extras(command);
     let enabled = &mut selection.connection.out.enabled;
     let vanished_since = command.changed_since.filter(|since| since.with_vanished);
@@ -51,7 +52,10 @@ pub async fn fetch(
         extras.changed_since = selection.view.flags_known(extras.changed_since);
     }
     let (mut rows, mut missing);
-    if target.has_sequence_numbers() {
+    if let Some(messages) = prepared {
+        missing = selection.view.resolve(target).len() * u64::from(target.is_by_sequence());
+        rows = Rows::already_read(messages);
+    } else if target.has_sequence_numbers() {
         if !selection.view.is_in_range(target) {
             // The client may have heard of new mail on another of its connections.
             selection.refresh().await?;
@@ -114,11 +118,6 @@ pub async fn fetch(
         0 => Ok(Done::Plainly),
         _ => Err(Failure::EXPUNGED),
     }
-}
-
-fn held_bytes(message: &Message) -> usize {
-    let stored = message.structure.len() + message.content.bytes.len();
-    size_of_val(message) + keywords_bytes(&message.flags) + stored
 }
 
 fn needs_parts(command: &Fetch) -> bool {

@@ -1,0 +1,79 @@
+//! Answers a *run* of pipelined commands of one kind from one call: `journal/pipelined-commands.md`.
+//!
+//! The first command looks at those that have already arrived behind it, makes the call for all, and
+//! leaves each its part. They then run one by one as ever, but find their answers here. One call sees
+//! one moment, so the run is as if nothing else had happened between its commands.
+//!
+//! If that call fails, each command makes its own, and so gets its own outcome.
+
+mod fetches;
+mod statuses;
+mod stores;
+
+use std::collections::VecDeque;
+
+use candor_mail::{Folder, Message, Watch};
+
+pub use fetches::fetch;
+pub use statuses::status;
+use stores::Stored;
+pub use stores::store;
+
+use super::rows::held_bytes;
+use super::view::View;
+
+#[derive(Default)]
+pub struct Pipeline {
+    /// One for each of the next commands, in order. Each takes its part before it can fail.
+    parts: VecDeque<Part>,
+    /// The view's, when the parts were read.
+    read_at: Option<Watch>,
+    /// So many more commands begin no run.
+    left_alone: usize,
+}
+
+enum Part {
+    /// `None` if there is no such folder.
+    Status(Option<Folder>),
+    Fetch(Vec<Message>),
+    Store(Box<Stored>),
+}
+
+impl Pipeline {
+    /// Whether the next command's answer is here.
+    pub fn has_next(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// Call it between commands. No answer may be older than news that the client has had.
+    pub fn drop_stale_reads(&mut self, view: Option<&View>) {
+        let is_kept = match self.parts.front() {
+            Some(Part::Store(_)) => true,
+            Some(_) => view.map(View::watch) == self.read_at,
+            None => false,
+        };
+        if !is_kept {
+            self.parts = VecDeque::new();
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let of_part = |part: &Part| match part {
+            Part::Status(folder) => folder.as_ref().map_or(0, |it| it.name.len()),
+            Part::Fetch(messages) => messages.iter().map(held_bytes).sum(),
+            Part::Store(stored) => stored.unchanged.iter().flatten().map(held_bytes).sum(),
+        };
+        self.parts.iter().map(of_part).sum()
+    }
+
+    fn may_begin_run(&mut self) -> bool {
+        let may = self.left_alone == 0;
+        self.left_alone = self.left_alone.saturating_sub(1);
+        may
+    }
+
+    /// The run's other commands go alone too, or each would try the same again.
+    fn give_up_run(&mut self, commands: usize) {
+        self.left_alone = commands - 1;
+    }
+}
