@@ -130,7 +130,13 @@ impl Decoder {
             State::Plain => output.extend_from_slice(bytes),
             State::Base64 { bits, count } => (*bits, *count) = base64(*bits, *count, bytes, output),
             State::QuotedPrintable(undecided) => {
-                (bytes.iter()).for_each(|&byte| quoted_printable(undecided, byte, output));
+                let mut rest = bytes;
+                while let Some(&byte) = rest.split_off_first() {
+                    quoted_printable(undecided, byte, output);
+                    if undecided.is_empty() {
+                        output.extend_from_slice(take_unquoted(&mut rest));
+                    }
+                }
             }
             State::Header(header) => bytes.iter().for_each(|&byte| header.take(byte, output)),
         }
@@ -150,8 +156,8 @@ impl Decoder {
     }
 }
 
-fn base64(mut bits: u32, mut count: u32, bytes: &[u8], output: &mut Vec<u8>) -> (u32, u32) {
-    for &byte in bytes {
+fn base64(mut bits: u32, mut count: u32, mut bytes: &[u8], output: &mut Vec<u8>) -> (u32, u32) {
+    while let Some(&byte) = bytes.split_off_first() {
         match BASE64_DIGITS[usize::from(byte)] {
             // Some senders pad in the middle, and go on.
             NOT_A_DIGIT if byte == b'=' => count = 0,
@@ -164,8 +170,34 @@ fn base64(mut bits: u32, mut count: u32, bytes: &[u8], output: &mut Vec<u8>) -> 
                 }
             }
         }
+        while count == 0
+            && let Some(decoded) = bytes.first_chunk().and_then(eight_digits)
+        {
+            output.extend_from_slice(&decoded);
+            bytes = &bytes[8..];
+        }
     }
     (bits, count)
+}
+
+fn eight_digits(bytes: &[u8; 8]) -> Option<[u8; 6]> {
+    let (mut bits, mut any) = (0, 0);
+    for &byte in bytes {
+        let digit = BASE64_DIGITS[usize::from(byte)];
+        (bits, any) = (bits << 6 | u64::from(digit), any | digit);
+    }
+    let [_, _, decoded @ ..] = bits.to_be_bytes();
+    (any != NOT_A_DIGIT).then_some(decoded)
+}
+
+/// The text that stands for itself, up to an escape or the blanks that may end a line.
+fn take_unquoted<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
+    let end = memchr::memchr3(b'=', b'\r', b'\n', rest).unwrap_or(rest.len());
+    let last = rest[..end]
+        .iter()
+        .rposition(|byte| !matches!(byte, b' ' | b'\t'));
+    rest.split_off(..last.map_or(0, |at| at + 1))
+        .unwrap_or_default()
 }
 
 fn quoted_printable(undecided: &mut Vec<u8>, byte: u8, output: &mut Vec<u8>) {
