@@ -17,6 +17,7 @@ mod outbox;
 mod quarantine;
 mod request;
 mod schema;
+mod summaries;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]

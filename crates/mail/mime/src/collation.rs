@@ -2,6 +2,12 @@
 
 use unicode_normalization::char::decompose_compatible;
 
+/// Those of the tables of case and of composition. With others, a text may fold differently.
+pub const UNICODE_VERSIONS: [(u8, u8, u8); 2] = [
+    char::UNICODE_VERSION,
+    unicode_normalization::UNICODE_VERSION,
+];
+
 /// Appends `text` without its differences of case and composition, after `i;unicode-casemap`
 /// (RFC 5051). Each character is folded by itself, so a text may be folded in pieces.
 pub fn fold_into(folded: &mut String, mut text: &str) {

@@ -30,7 +30,7 @@ pub use address::{
 };
 pub use charset::{Charset, TextDecoder};
 pub use codec::{BadStructure, MAX_ENCODED_BYTES};
-pub use collation::{fold, fold_into, squeeze};
+pub use collation::{UNICODE_VERSIONS, fold, fold_into, squeeze};
 pub use content::{Content, Disposition};
 pub use decoder::{Decoder, Stretch, UnknownEncoding};
 pub use encoder::Encoder;

@@ -11,7 +11,7 @@ const MAX_REFERENCES: usize = 128;
 /// A digest, since identifiers are long and are only ever compared. A forged collision gains a
 /// sender nothing: anyone may name any identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct MessageId([u8; 8]);
+pub struct MessageId(pub [u8; 8]);
 
 impl MessageId {
     /// The valid identifiers in a field's value. Quotes, blanks and comments make no difference.

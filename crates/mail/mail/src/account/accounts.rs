@@ -49,6 +49,7 @@ pub(crate) fn create(
                 account: account.clone(),
                 inbox,
                 root: None,
+                summaries: None,
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),
@@ -179,6 +180,7 @@ pub(crate) fn delete(
         true => unless_damaged(Mailbox::find(pages, address))?.flatten(),
         false => Mailbox::find(pages, address)?,
     };
+    crate::summaries::discard(pages, address)?;
     let beyond_lost_header = (listing.inbox.0.saturating_add(FOLDERS_OF_A_LOST_HEADER))
         .max(now.unix_seconds.min(MAX_SEED) as u32);
     let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);

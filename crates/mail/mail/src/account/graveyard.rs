@@ -112,10 +112,11 @@ pub(crate) fn bury(
         records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     }
     back_up(pages)?;
-    if let Some(tree) = tree {
-        TREE.put(pages, &grave_key(tree), &[])?;
-    }
-    Ok(())
+    tree.map_or(Ok(()), |tree| bury_tree(pages, tree))
+}
+
+pub(crate) fn bury_tree(pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
+    Ok(TREE.put(pages, &grave_key(tree), &[])?)
 }
 
 pub(crate) fn holds(pages: &mut dyn ReadPages, tree: Tree) -> Result<bool> {

@@ -13,6 +13,7 @@ mod reply;
 mod request;
 mod salvage;
 mod slots;
+mod summaries;
 mod transfer;
 mod values;
 
@@ -30,5 +31,6 @@ pub use reply::*;
 pub use request::*;
 pub use salvage::*;
 pub use slots::*;
+pub use summaries::*;
 pub use transfer::*;
 pub use values::*;

@@ -91,6 +91,12 @@ pub enum Answer {
     Level(u64),
     Slots(Box<SlotReport>),
     Exported(Exported),
+    Summaries(Summaries),
+    /// Ask again for the UIDs from `next` on.
+    Matching {
+        uids: UidSet,
+        next: Option<Uid>,
+    },
 }
 
 /// What has become of an account that existed at some time.

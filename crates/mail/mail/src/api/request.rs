@@ -137,6 +137,19 @@ pub enum Query {
     Slots,
     /// `Exported`.
     Export(Export),
+    /// `Summaries`: those of that kind which cover any of `uids`.
+    Summaries {
+        folder: FolderId,
+        kind: Bytes,
+        uids: UidSet,
+        part: SummaryPart,
+    },
+    /// `Matching`: those of the first of `uids` that exist and pass the test.
+    Matching {
+        folder: FolderId,
+        uids: UidSet,
+        test: FlagTest,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -253,6 +266,13 @@ pub enum Change {
         folder: FolderId,
         changes: Vec<FlagChange>,
     },
+    /// `Done`, even if the summary is not kept.
+    SaveSummary {
+        folder: FolderId,
+        filling: Filling,
+        kind: Bytes,
+        summary: Summary,
+    },
 }
 
 pub const MAX_FLAG_CHANGES: usize = 64;
@@ -308,6 +328,7 @@ impl Change {
             | Self::Append { .. }
             | Self::File { .. }
             | Self::NoteStandIn { .. }
+            | Self::SaveSummary { .. }
             | Self::AppendBatch { .. } => false,
         }
     }

@@ -18,6 +18,7 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             ..
         } => message.last_piece.len() + message.structure.len(),
         Change::Handover(_, step) => step.bytes(),
+        Change::SaveSummary { summary, .. } => summary.bytes.len(),
         Change::Transfer { step, .. } => step.size().1,
         _ => 0,
     }
@@ -32,6 +33,7 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
             ..
         } => source.len(),
         Answer::Exported(found) => found.bytes(),
+        Answer::Summaries(it) => it.found.iter().map(|it| it.bytes.len()).sum(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Folders(folders) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())

@@ -142,7 +142,6 @@ pub(crate) fn no_run(uid: Uid) -> Stop {
 impl Mailbox<'_> {
     /// Those of `uids` that exist and pass the test. If that is too much for one job, it also gives
     /// the UID to go on from.
-    #[allow(dead_code, reason = "SEARCH does not ask for it yet")]
     pub fn matching(
         &self,
         pages: &mut dyn ReadPages,

@@ -43,11 +43,13 @@ impl Listing {
             inbox: _,
             timeline: _,
             root: _,
+            summaries: _,
             is_partial: _,
             validity_stamp: _,
             validity_shift: _,
             arrival: before,
         } = *self;
+        self.summaries = None;
         self.restamp(head.timeline, timeline);
         self.arrival = Arrival {
             arrived_in: timeline,

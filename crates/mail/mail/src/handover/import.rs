@@ -84,6 +84,7 @@ fn adopt(
     again: Option<Handover>,
     now: Time,
 ) -> Result<()> {
+    crate::summaries::discard(pages, address)?;
     let key = graveyard::former_key(address);
     let listing = (head.listing.as_ref()).map(|it| records::decode::<Listing>(&key, it));
     let listing = listing.transpose()?;

@@ -75,6 +75,7 @@ fn bounded(addresses: &[Address]) -> Result<&[Address]> {
 
 /// Leaves nothing of the address. It lives on elsewhere, so this is no deletion to remember.
 fn erase(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    crate::summaries::discard(pages, address)?;
     if let Some(root) = directory::find(pages, address)?.and_then(|it| it.root) {
         disk_space::release_all(pages, Tree::at(root))?;
         graveyard::bury(pages, Some(Tree::at(root)), FolderId(0), Epoch(0))?;

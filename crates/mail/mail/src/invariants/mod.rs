@@ -76,6 +76,7 @@ pub(super) fn check(pages: &mut dyn ReadPages, leaks: Leaks) -> Result<()> {
             true => trees.extend(listing.root.map(Tree::at)),
             false => accounts.extend(listing.root.map(|root| (address, Tree::at(root)))),
         }
+        trees.extend(listing.summaries.map(Tree::at));
     }
     trees.extend(accounts.iter().map(|&(_, tree)| tree));
     check_ownership(pages, &trees, leaks)?;
@@ -161,6 +162,8 @@ fn check_mailbox(
         "only a task holds folders",
         saved
     );
+    let are_current = crate::summaries::name_only_present_mail(pages, &mailbox)?;
+    ensure!(are_current, "a summary goes before its messages", address);
     let mut entries = folders::check(pages, &mailbox, task.as_ref())?;
     for queued in outbox::all(pages, tree)? {
         let due = queued.due(address);

@@ -125,7 +125,7 @@ pub(crate) fn content(
     })
 }
 
-fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result<()> {
+pub(crate) fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result<()> {
     match bytes.len() {
         0 => {}
         // This stays off the database's list of drafts, which all mailboxes share.

@@ -32,6 +32,8 @@ pub(crate) struct Findings {
     pub owners: Vec<(PageId, Owner)>,
     /// Those of the owned pages that lie in uploads, with the account and the upload's key.
     pub in_uploads: Vec<(PageId, Address, Vec<u8>)>,
+    /// The accounts whose summaries have any of the owned pages.
+    pub in_summaries: Vec<Address>,
     /// The nodes that could not be looked under.
     pub obstacles: Vec<PageId>,
     /// Those of them that are sought, and that their trees can do without.
@@ -60,6 +62,7 @@ enum Subject {
     Graveyard,
     Shared(Owner),
     Account(Address),
+    Summaries(Address),
     Grave,
 }
 
@@ -79,6 +82,7 @@ impl Place {
             (Subject::Account(address), _) => directory::find(pages, address)?
                 .and_then(|listing| listing.root)
                 .map(Tree::at),
+            (Subject::Summaries(address), _) => crate::summaries::tree_of(pages, address)?,
             (Subject::Grave, Some(tree)) => graveyard::holds(pages, tree)?.then_some(tree),
             (_, tree) => tree,
         })
@@ -96,23 +100,31 @@ impl Place {
                 address: address.clone(),
                 root: tree.root(),
             },
-            Subject::Grave => Owner::DeletedMail,
+            // Summaries go to the graveyard as soon as they are found to have a lost page.
+            Subject::Grave | Subject::Summaries(_) => Owner::DeletedMail,
         }
     }
 
-    /// The tree that an entry of this one names.
-    fn listed(&self, key: &[u8], value: &[u8]) -> Result<Option<Self>> {
-        Ok(match self.subject {
+    /// The trees that an entry of this one names.
+    fn listed(&self, key: &[u8], value: &[u8]) -> Result<Vec<Self>> {
+        let trees = match self.subject {
             Subject::Directory => {
                 let (address, listing) = directory::parse(key, value)?;
-                let tree = listing.root.map(Tree::at);
-                tree.map(|_| Self::new(Subject::Account(address), tree))
+                vec![
+                    (
+                        Subject::Account(address.clone()),
+                        listing.root.map(Tree::at),
+                    ),
+                    (Subject::Summaries(address), listing.summaries.map(Tree::at)),
+                ]
             }
-            Subject::Graveyard => {
-                graveyard::parse(key).map(|tree| Self::new(Subject::Grave, Some(tree)))
-            }
-            _ => None,
-        })
+            Subject::Graveyard => vec![(Subject::Grave, graveyard::parse(key))],
+            _ => Vec::new(),
+        };
+        let trees = trees.into_iter().filter(|(_, tree)| tree.is_some());
+        Ok(trees
+            .map(|(subject, tree)| Self::new(subject, tree))
+            .collect())
     }
 }
 
@@ -189,7 +201,7 @@ impl Walk {
 
         let (mut listed, mut bodies) = (Vec::new(), Vec::new());
         let stretch = tree.survey(pages, &place.from, |entry @ (key, value)| {
-            listed.extend(place.listed(key, value).transpose());
+            listed.push(place.listed(key, value));
             if let Some(key) = keys::value_of(key) {
                 let sought = Value::new(tree, key).pages_of_chunk(entry).into_iter();
                 let sought = sought.filter(|&page| is_sought(page));
@@ -229,6 +241,11 @@ impl Walk {
             }
         }
 
+        if let Subject::Summaries(address) = &place.subject
+            && !owners.is_empty()
+        {
+            findings.in_summaries.push(address.clone());
+        }
         findings.met.extend(met);
         findings.owners.extend(owners);
         findings.in_uploads.extend(in_uploads);
@@ -236,7 +253,7 @@ impl Walk {
             Some(end) => place.from = end,
             None => self.skip_tree(),
         }
-        self.stack.extend(listed.into_iter().rev());
+        self.stack.extend(listed.into_iter().flatten().rev());
         Ok(())
     }
 }

@@ -44,6 +44,7 @@ enum Task {
     Renew,
     WriteOff,
     DiscardUpload,
+    DiscardSummaries,
     Save,
     SearchSuspect,
     Recheck,
@@ -65,6 +66,7 @@ impl Quarantine {
             }),
             Task::Load => self.load(replica, job),
             Task::DiscardUpload => self.discard_upload(replica, job),
+            Task::DiscardSummaries => self.discard_summaries(replica, job),
             Task::Save => self.save(replica, job),
             Task::SearchSuspect => self.search_suspect(replica, job),
             Task::Recheck => self.recheck(replica, job),
@@ -104,6 +106,11 @@ impl Quarantine {
                 !self.in_uploads.is_empty(),
                 URGENT_WORK,
             ),
+            (
+                Task::DiscardSummaries,
+                !self.in_summaries.is_empty(),
+                URGENT_WORK,
+            ),
             (Task::Save, !self.unsaved.is_empty(), URGENT_WORK),
             (Task::SearchSuspect, !self.suspects.is_empty(), URGENT_WORK),
             (Task::Recheck, !self.to_recheck.is_empty(), RECHECK_WORK),
@@ -122,6 +129,7 @@ impl Quarantine {
             Task::Renew => drop(self.to_renew.pop()),
             Task::WriteOff => self.write_offs.put_off(),
             Task::DiscardUpload => drop(self.in_uploads.pop()),
+            Task::DiscardSummaries => drop(self.in_summaries.pop()),
             Task::Save => drop(self.unsaved.pop_first()),
             Task::SearchSuspect => drop(self.suspects.pop_first()),
             Task::Recheck => drop(self.to_recheck.pop()),
@@ -199,6 +207,14 @@ impl Quarantine {
         Ok(())
     }
 
+    fn discard_summaries(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
+        let address = self.in_summaries.last().expect("the task is due");
+        replica.write(job, |pages| crate::summaries::discard(pages, address))?;
+        self.in_summaries.pop();
+        self.work += 1;
+        Ok(())
+    }
+
     fn recheck(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
         let rest = self.to_recheck.len().saturating_sub(BATCH_PAGES);
         let batch = &self.to_recheck[rest..];
@@ -263,6 +279,7 @@ impl Quarantine {
     fn take(&mut self, findings: Findings) {
         self.work += findings.leaves;
         self.write_offs.note_nodes(findings.dispensable);
+        self.in_summaries.extend(findings.in_summaries);
         self.in_uploads.extend(findings.in_uploads);
         for (page, owner) in findings.owners {
             self.assign(page, owner);

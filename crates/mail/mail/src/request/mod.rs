@@ -130,6 +130,24 @@ pub(crate) fn query(
             uids.insert_range(from.0..mailbox.folder(pages, folder)?.uid_next.0);
             mailbox.messages(pages, folder, &uids, fetch::Wanted::default())?
         }
+        Query::Summaries {
+            folder,
+            kind,
+            uids,
+            part,
+        } => {
+            let mut summaries = open(pages)?.summaries(pages, *folder, kind, uids, part)?;
+            summaries.filling.take_if(|_| is_quarantined);
+            Answer::Summaries(summaries)
+        }
+        Query::Matching { folder, uids, test } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, *folder)?;
+            let (uids, next) = mailbox.matching(pages, &folder, uids, &|flags, modseq| {
+                test.holds(flags, modseq)
+            })?;
+            Answer::Matching { uids, next }
+        }
         Query::Marked { folder } => {
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, *folder)?;
@@ -309,6 +327,7 @@ fn apply(
         })
     };
     let begin = |pages: &mut dyn WritePages, mailbox, task| {
+        crate::summaries::forget_before(pages, address, &task)?;
         long_change::begin(pages, mailbox, call.id, task, stride)
     };
     match change {
@@ -430,7 +449,14 @@ fn apply(
         }
         Change::SetNamespace(namespace) => accounts::set_namespace(pages, address, namespace)?,
         Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,
+        Change::SaveSummary {
+            folder,
+            filling,
+            kind,
+            summary,
+        } => open(pages)?.save_summary(pages, (*folder, *filling), kind, summary)?,
         Change::Transfer { transfer, step } => {
+            crate::summaries::discard(pages, address)?;
             let mut mailbox = open(pages)?.with_closed_folders();
             let transfer = transfer::Transfer {
                 mailbox: &mut mailbox,

@@ -39,8 +39,8 @@ use candor_tree::{Key, KeyRange, join};
 
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
-use crate::schema::StoredId;
 use crate::schema::records::SPILLED;
+use crate::schema::{StoredId, summaries};
 use crate::{FolderId, ModSeq, SEPARATOR, SendingId, Uid, UploadId};
 
 pub(crate) const HEADER: &[u8] = &[0];
@@ -326,7 +326,9 @@ pub(crate) fn is_below_values(key: &[u8]) -> bool {
 pub(crate) fn value_of(key: &[u8]) -> Option<&[u8]> {
     let (value, _offset) = key.split_last_chunk::<8>()?;
     match (*value.first()?, value.len()) {
-        (STORED, 10) | (UPLOAD, 18) | (SPILLED, _) => Some(value),
+        (STORED, 10) | (UPLOAD, 18) | (SPILLED, _) | (summaries::SUMMARY, summaries::KEY_BYTES) => {
+            Some(value)
+        }
         _ => None,
     }
 }

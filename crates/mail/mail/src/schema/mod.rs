@@ -19,6 +19,7 @@ mod rows;
 mod shared;
 mod slots;
 mod stand_in;
+pub(crate) mod summaries;
 mod tagged;
 mod tasks;
 #[cfg(test)]

@@ -26,6 +26,8 @@ record! {
         /// A mover has copied only some of its tree. Nothing else of this listing counts.
         32 => is_partial: bool,
         10 => namespace: Namespace,
+        /// The root of its second tree, from level 3 on. See `summaries`.
+        20 => summaries: Option<PageId>,
     }
 
     /// Level 3. How far the conversion of the mailboxes has got.

@@ -160,6 +160,7 @@ layouts! {
         Self {
             account,
             inbox: FolderId(inbox),
+            summaries: None,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             timeline: Epoch(from.take()?),

@@ -242,3 +242,20 @@ fn a_release_wakes_idlers_repeats_receipts_and_outlives_the_loss_of_their_page()
     trio.lose(&[Tree::fixed(1).root()]);
     assert_eq!(trio.ask(ANN, Query::Usage), moved);
 }
+
+#[test]
+fn an_account_leaves_its_summaries_behind() {
+    let ((mut source, inbox), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    source.must(ANN, append(message(10)));
+    source.must(
+        ANN,
+        crate::summaries::tests::save(inbox, 1..=1, text(1, 10)),
+    );
+    source.copy_ann_to(&mut target);
+    let has_some = |mut lone: Lone| {
+        lone.read(|pages| crate::summaries::tree_of(pages, &address(ANN)))
+            .unwrap()
+            .is_some()
+    };
+    assert_eq!([source, target].map(has_some), [true, false]);
+}

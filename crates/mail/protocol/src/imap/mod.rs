@@ -28,6 +28,7 @@ mod search_budget;
 mod selection;
 mod session;
 mod shedding;
+mod summaries;
 mod syntax;
 mod untold;
 mod user;
@@ -45,6 +46,7 @@ pub use outflow::Outflow;
 pub use search_budget::SearchBudget;
 use session::Session;
 pub use shedding::Shedding;
+pub use summaries::Builders;
 
 /// How IMAP spells things, for those who speak it as a client.
 pub mod spelling {
@@ -65,6 +67,7 @@ pub struct Settings {
     /// For any progress in sending a response, or in receiving a message.
     pub transfer_timeout: Duration,
     pub searches: SearchBudget,
+    pub summaries: Builders,
     pub outflow: Outflow,
     pub grants: Grants,
     pub shedding: Shedding,
@@ -80,6 +83,7 @@ impl Default for Settings {
             idle_timeout: Duration::from_secs(31 * 60),
             transfer_timeout: Duration::from_secs(120),
             searches: SearchBudget::default(),
+            summaries: Builders::default(),
             outflow: Outflow::default(),
             grants: Grants::default(),
             shedding: Shedding::default(),

@@ -218,6 +218,10 @@ impl Reader {
         matches!(
             query,
             Query::Content { .. }
+                | Query::Summaries {
+                    part: candor_mail::SummaryPart::Whole,
+                    ..
+                }
                 | Query::Messages {
                     content_bytes: 1..,
                     ..

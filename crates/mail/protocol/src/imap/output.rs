@@ -179,6 +179,13 @@ impl Output {
         }
     }
 
+    /// What `put` would add, for text that is needed many times. It must share nothing.
+    pub fn spell(&mut self, put: impl FnOnce(&mut Self)) -> Vec<u8> {
+        let start = self.text.len();
+        put(self);
+        self.text.split_off(start)
+    }
+
     pub fn mark(&self) -> Mark {
         Mark {
             text: self.text.len(),

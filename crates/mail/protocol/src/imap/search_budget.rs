@@ -18,6 +18,7 @@ use crate::Transport;
 use crate::imap::connection::Connection;
 use crate::imap::outcome::Failure;
 use crate::imap::per_account::PerAccount;
+use crate::imap::summaries::Wish;
 
 const STRETCH: Duration = Duration::from_micros(500);
 const FREE_STRETCHES: u32 = 4;
@@ -84,6 +85,8 @@ impl Default for SearchBudget {
 
 /// One command's use of the threads.
 pub struct Pace<'a> {
+    /// For the summaries that it has missed. They are made when it has ended.
+    pub wishes: Vec<Wish>,
     budget: &'a SearchBudget,
     account: &'a Address,
     share: Option<Arc<Share>>,
@@ -99,6 +102,7 @@ impl<'a> Pace<'a> {
     pub fn new(budget: &'a SearchBudget, account: &'a Address) -> Self {
         let now = tokio::time::Instant::now();
         Self {
+            wishes: Vec::new(),
             budget,
             account,
             share: None,

@@ -22,4 +22,5 @@ mod search_results;
 mod sharing;
 mod slow_lines;
 mod sorting;
+mod summaries;
 mod support;

@@ -4,6 +4,7 @@ mod hidden;
 mod outbox;
 mod recent;
 mod renewal;
+mod summaries;
 mod uploads;
 
 use std::time::Duration;

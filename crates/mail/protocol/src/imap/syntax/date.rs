@@ -20,6 +20,10 @@ const BAD_DATE_TIME: Malformed = Malformed("A time looks like \"17-Jul-1996 02:4
 pub struct Day(i64);
 
 impl Day {
+    pub fn ordered_bytes(self) -> [u8; 8] {
+        self.0.abs_diff(i64::MIN).to_be_bytes()
+    }
+
     /// The day as it was in the date's own zone.
     pub fn of(date: InternalDate) -> Self {
         Self(local_seconds(date).div_euclid(SECONDS_A_DAY))

@@ -67,7 +67,7 @@ pub enum EnvelopeField {
 }
 
 impl Relation {
-    pub fn holds(self, day: Day, limit: Day) -> bool {
+    pub fn holds<T: Ord>(self, day: T, limit: T) -> bool {
         match self {
             Self::Before => day < limit,
             Self::On => day == limit,

@@ -53,7 +53,7 @@ pub fn likely_reach(excerpt: &Excerpt) -> u64 {
 }
 
 /// A section that does not exist is empty.
-fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<u64> {
+pub fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<u64> {
     let Some(structure) = structure.filter(|_| needs_structure(excerpt)) else {
         return 0..size;
     };
@@ -84,12 +84,7 @@ pub async fn put(
     }
     let place = locate(excerpt, structure, size);
     if let SectionText::Fields { names, negated } = &excerpt.section.text {
-        let fields = || ChosenFields {
-            blocks: Blocks::new(place.clone()),
-            names,
-            negated: *negated,
-            is_last_chosen: false,
-        };
+        let fields = || ChosenFields::new(place.clone(), names, *negated);
         return put_fields(connection, content, fields, excerpt.partial).await;
     }
     let mut range = narrow(place, excerpt.partial);
@@ -111,6 +106,22 @@ pub async fn put(
     Ok(())
 }
 
+/// A section whose bytes are at hand.
+#[derive(Clone, Copy)]
+pub struct Known<'a> {
+    pub label: &'a [u8],
+    pub bytes: &'a [u8],
+}
+
+pub fn put_known(out: &mut Output, excerpt: &Excerpt, Known { label, bytes }: Known) {
+    let wanted = narrow(0..bytes.len() as u64, excerpt.partial);
+    out.put(label).announce_literal(wanted.end - wanted.start);
+    match &bytes[wanted.start as usize..wanted.end as usize] {
+        bytes if memchr::memchr(0, bytes).is_none() => out.put(bytes),
+        bytes => out.put(without_nul(Bytes::copy_from_slice(bytes))),
+    };
+}
+
 /// Only BINARY may send NUL. One byte stands in for it, so that all sizes and offsets hold.
 fn without_nul(bytes: Bytes) -> Bytes {
     let replace = |&byte: &u8| if byte == 0 { 0x80 } else { byte };
@@ -120,7 +131,7 @@ fn without_nul(bytes: Bytes) -> Bytes {
     }
 }
 
-fn narrow(range: Range<u64>, partial: Option<Partial>) -> Range<u64> {
+pub fn narrow(range: Range<u64>, partial: Option<Partial>) -> Range<u64> {
     let Some(Partial { offset, length }) = partial else {
         return range;
     };
@@ -166,16 +177,25 @@ async fn put_fields<'a>(
     Ok(())
 }
 
-struct ChosenFields<'a> {
+pub struct ChosenFields<'a> {
     blocks: Blocks,
     names: &'a [Vec<u8>],
     negated: bool,
     is_last_chosen: bool,
 }
 
-impl ChosenFields<'_> {
+impl<'a> ChosenFields<'a> {
+    pub fn new(header: Range<u64>, names: &'a [Vec<u8>], negated: bool) -> Self {
+        Self {
+            blocks: Blocks::new(header),
+            names,
+            negated,
+            is_last_chosen: false,
+        }
+    }
+
     /// False at the end of the header.
-    async fn append_next(
+    pub async fn append_next(
         &mut self,
         content: &mut Content<'_, impl MailService>,
         chosen: &mut Vec<u8>,
@@ -205,7 +225,7 @@ impl ChosenFields<'_> {
     }
 }
 
-fn put_label(out: &mut Output, excerpt: &Excerpt) {
+pub fn put_label(out: &mut Output, excerpt: &Excerpt) {
     match excerpt.label {
         Label::Fixed(label) => out.put(label),
         Label::Body => put_section(out.put("BODY["), &excerpt.section).put("]"),

@@ -2,6 +2,7 @@
 
 mod binary;
 mod excerpt;
+mod listed;
 mod structure;
 
 use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
@@ -15,9 +16,11 @@ use crate::imap::output::Output;
 use crate::imap::pipeline;
 use crate::imap::rows::{Extras, Rows, held_bytes};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
+use crate::imap::summaries::{self, column::Column};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
 use crate::imap::view::View;
 use crate::{MailService, Transport, pace};
+use listed::Listed;
 
 /// About how many times larger a structure is in memory than it is stored.
 const DECODED_GROWTH: usize = 10;
@@ -51,11 +54,22 @@ pub async fn fetch(
         }
         extras.changed_since = selection.view.flags_known(extras.changed_since);
     }
-    let (mut rows, mut missing);
+    let mut tally = Tally::default();
     if let Some(messages) = prepared {
-        missing = selection.view.resolve(target).len() * u64::from(target.is_by_sequence());
-        rows = Rows::already_read(messages);
-    } else if target.has_sequence_numbers() {
+        tally.missing = selection.view.resolve(target).len() * u64::from(target.is_by_sequence());
+        answer_rows(
+            selection,
+            command,
+            Rows::already_read(messages),
+            None,
+            &mut tally,
+        )
+        .await?;
+        return tally.outcome();
+    }
+    let listed = Listed::of(command)
+        .filter(|_| summaries::pay_for(selection, selection.view.resolve(target).len()));
+    if target.has_sequence_numbers() {
         if !selection.view.is_in_range(target) {
             // The client may have heard of new mail on another of its connections.
             selection.refresh().await?;
@@ -63,10 +77,19 @@ pub async fn fetch(
         if !selection.view.is_in_range(target) {
             return Err(OUT_OF_RANGE);
         }
-        let uids = selection.view.resolve(target);
         // An expunged message is not among those that have changed.
-        missing = uids.len() * u64::from(command.changed_since.is_none());
-        rows = Rows::of(uids, extras);
+        tally.missing =
+            selection.view.resolve(target).len() * u64::from(command.changed_since.is_none());
+    } else if listed.is_some() {
+        selection.settled_query(|_| Query::Nothing).await?;
+    }
+    if let Some(listed) = listed {
+        let uids = selection.view.resolve(target);
+        Box::pin(listed.answer(selection, command, uids, &mut tally)).await?;
+        return tally.outcome();
+    }
+    let rows = if target.has_sequence_numbers() {
+        Rows::of(selection.view.resolve(target), extras)
     } else {
         let guess = selection.view.lookahead_for(&target.set);
         let choose = |view: &View| match command.changed_since {
@@ -74,18 +97,53 @@ pub async fn fetch(
             Some(_) if !target.set.has_saved() => target.set.to_bitmap(view.star(Numbering::Uid)),
             _ => view.resolve(target),
         };
-        rows = Rows::fresh(selection, choose, guess, extras).await?;
-        missing = 0;
+        Rows::fresh(selection, choose, guess, extras).await?
+    };
+    answer_rows(selection, command, rows, None, &mut tally).await?;
+    tally.outcome()
+}
+
+#[derive(Default)]
+struct Tally {
+    /// Of the messages that were named by sequence number, those that have not been answered.
+    missing: u64,
+    has_undecodable: bool,
+    /// What the command keeps in memory besides its rows.
+    held_bytes: usize,
+}
+
+impl Tally {
+    fn outcome(self) -> Outcome {
+        match self.missing {
+            _ if self.has_undecodable => Err(binary::UNKNOWN_ENCODING),
+            0 => Ok(Done::Plainly),
+            _ => Err(Failure::EXPUNGED),
+        }
     }
+}
+
+/// A column has the command's only excerpt, for all of the rows.
+async fn answer_rows(
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
+    command: &Fetch,
+    mut rows: Rows,
+    column: Option<&Column>,
+    tally: &mut Tally,
+) -> Result<(), Failure> {
+    let extras = extras(command);
+    let cells =
+        column.map(|it| Vec::from_iter(it.cells().map(|(uid, cell)| (uid, &it.bytes[cell]))));
+    let mut cells = cells.unwrap_or_default().into_iter();
+    let out = &mut selection.connection.out;
+    let label = column.map(|_| out.spell(|out| excerpt::put_label(out, &command.excerpts[0])));
     let marks_seen =
         !selection.view.is_read_only && command.excerpts.iter().any(|excerpt| excerpt.marks_seen);
-    let mut has_undecodable = false;
     while let Some(mut messages) = rows.next(selection).await? {
         if command.excerpts.iter().any(|it| it.label.is_binary()) {
             let dropped = binary::drop_undecodable(&mut messages, &command.excerpts);
-            has_undecodable |= Box::pin(dropped).await?;
+            tally.has_undecodable |= Box::pin(dropped).await?;
         }
-        let mut queued_bytes: usize = messages.iter().map(held_bytes).sum();
+        let mut queued_bytes = tally.held_bytes + messages.iter().map(held_bytes).sum::<usize>();
         let newly_seen = match marks_seen {
             true => {
                 // This may wait for the client.
@@ -107,31 +165,40 @@ pub async fn fetch(
                 selection.hold(queued_bytes);
             }
             let is_newly_seen = newly_seen.contains(message.uid.0);
-            if respond(selection, command, message, is_newly_seen).await? {
-                missing = missing.saturating_sub(1);
+            let cell = cells.find(|it| it.0 == message.uid.0).map(|it| it.1);
+            pace::spend(cell.map_or(0, <[u8]>::len)).await;
+            let cell =
+                (label.as_deref().zip(cell)).map(|(label, bytes)| excerpt::Known { label, bytes });
+            if respond(selection, command, message, cell, is_newly_seen).await? {
+                tally.missing = tally.missing.saturating_sub(1);
             }
         }
         selection.connection.hold_nothing();
     }
-    match missing {
-        _ if has_undecodable => Err(binary::UNKNOWN_ENCODING),
-        0 => Ok(Done::Plainly),
-        _ => Err(Failure::EXPUNGED),
-    }
+    Ok(())
 }
 
-fn needs_parts(command: &Fetch) -> bool {
+fn shows_parts(command: &Fetch) -> bool {
     (command.attributes.iter()).any(|it| matches!(it, Attribute::Body | Attribute::BodyStructure))
-        || command.excerpts.iter().any(excerpt::needs_structure)
+}
+
+fn extras_of_attributes(command: &Fetch) -> Extras {
+    Extras {
+        structure: command.attributes.contains(&Attribute::Envelope) || shows_parts(command),
+        content_bytes: 0,
+        changed_since: (command.changed_since).map_or(ModSeq(0), |since| since.modseq),
+    }
 }
 
 fn extras(command: &Fetch) -> Extras {
-    let excerpts = command.excerpts.iter();
-    Extras {
-        structure: command.attributes.contains(&Attribute::Envelope) || needs_parts(command),
-        content_bytes: excerpts.map(excerpt::likely_reach).max().unwrap_or(0),
-        changed_since: (command.changed_since).map_or(ModSeq(0), |since| since.modseq),
-    }
+    let (mut extras, excerpts) = (extras_of_attributes(command), &command.excerpts);
+    extras.structure |= excerpts.iter().any(excerpt::needs_structure);
+    extras.content_bytes = excerpts
+        .iter()
+        .map(excerpt::likely_reach)
+        .max()
+        .unwrap_or(0);
+    extras
 }
 
 /// Only the messages that are about to be sent are marked, so that a download that breaks off
@@ -177,6 +244,7 @@ async fn respond(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
     mut message: Message,
+    cell: Option<excerpt::Known<'_>>,
     is_newly_seen: bool,
 ) -> Result<bool, Failure> {
     let Selection {
@@ -187,7 +255,9 @@ async fn respond(
     connection
         .make_room_holding(message.content.bytes.len())
         .await?;
-    let structure = (needs_parts(command).then(|| structure_of(&message))).transpose()?;
+    let needs_parts = shows_parts(command)
+        || cell.is_none() && command.excerpts.iter().any(excerpt::needs_structure);
+    let structure = (needs_parts.then(|| structure_of(&message))).transpose()?;
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
     // This response then stands in for an unsolicited one, and needs the items of one.
     let is_news = is_newly_seen || has_flags && view.has_untold_flags(message.uid);
@@ -220,6 +290,10 @@ async fn respond(
     for excerpt in &command.excerpts {
         connection.out.put(gap);
         gap = " ";
+        if let Some(cell) = cell {
+            excerpt::put_known(&mut connection.out, excerpt, cell);
+            continue;
+        }
         let (bookmarks, structure) = (&mut view.bookmarks, structure.as_ref());
         let put = excerpt::put(
             connection,
@@ -256,7 +330,7 @@ fn begin_response(
     let lacks_envelope =
         structure.is_none() && attributes.clone().any(|it| it == Attribute::Envelope);
     let alone = lacks_envelope.then(|| envelope_of(message)).transpose()?;
-    let structure = || structure.expect("`needs_parts` asks for it");
+    let structure = || structure.expect("`shows_parts` asks for it");
     let envelope = || alone.as_ref().unwrap_or_else(|| &structure().envelope);
     out.put("* ").number(view.sequence_number(message.uid));
     let mut gap = " FETCH (";

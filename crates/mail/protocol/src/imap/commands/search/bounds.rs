@@ -20,7 +20,16 @@ impl Marks {
     }
 }
 
+/// What the store and the summaries have told.
+#[derive(Default)]
+pub struct Known<'a> {
+    pub marks: Option<Marks>,
+    /// Each may be wrong about the messages that were decided without it.
+    pub leaves: Vec<(&'a Key, Bounds)>,
+}
+
 /// The result holds all of `certain`, and nothing outside `possible`.
+#[derive(Clone)]
 pub struct Bounds {
     pub certain: UidSet,
     pub possible: UidSet,
@@ -32,23 +41,17 @@ impl Bounds {
         matches!(leaf, Key::All | Key::Recent | Key::Among(_)) || Marks::cover(leaf)
     }
 
-    pub fn of(key: &Key, view: &View, marks: Option<&Marks>) -> Self {
-        Self::among(&view.existing(), key, view, marks, &mut { MAX_KEYS })
+    pub fn of(key: &Key, view: &View, known: &Known) -> Self {
+        Self::among(&view.existing(), key, view, known, &mut { MAX_KEYS })
     }
 
-    fn among(
-        all: &UidSet,
-        key: &Key,
-        view: &View,
-        marks: Option<&Marks>,
-        keys_left: &mut usize,
-    ) -> Self {
+    fn among(all: &UidSet, key: &Key, view: &View, known: &Known, keys_left: &mut usize) -> Self {
         let Some(fewer) = keys_left.checked_sub(1) else {
             return Self::unknown(all);
         };
         *keys_left = fewer;
-        let mut of = |key| Self::among(all, key, view, marks, keys_left);
-        match (key, marks) {
+        let mut of = |key| Self::among(all, key, view, known, keys_left);
+        match (key, &known.marks) {
             (Key::All, _) => Self::exactly(all.clone()),
             (Key::Recent, _) => Self::exactly(all & view.recent()),
             (Key::Among(target), _) => Self::exactly(view.resolve(target) & all),
@@ -78,18 +81,39 @@ impl Bounds {
                     }
                 })
             }
-            _ => Self::unknown(all),
+            _ => match known.leaves.iter().find(|(leaf, _)| *leaf == key) {
+                Some((_, bounds)) => bounds.clone(),
+                None => Self::unknown(all),
+            },
         }
     }
 
-    fn unknown(all: &UidSet) -> Self {
+    pub fn undecided(&self) -> UidSet {
+        &self.possible - &self.certain
+    }
+
+    /// The first few different keys that are not made of others, and that whole sets can't decide.
+    pub fn open_leaves(key: &Key) -> Vec<&Key> {
+        let (mut waiting, mut leaves) = (vec![key], Vec::new());
+        for _ in 0..MAX_KEYS {
+            match waiting.pop() {
+                Some(Key::Not(key)) => waiting.push(key),
+                Some(Key::And(keys) | Key::Or(keys)) => waiting.extend(keys.iter().rev()),
+                Some(leaf) if !Self::decide(leaf) && !leaves.contains(&leaf) => leaves.push(leaf),
+                _ => {}
+            }
+        }
+        leaves
+    }
+
+    pub fn unknown(all: &UidSet) -> Self {
         Self {
             certain: UidSet::new(),
             possible: all.clone(),
         }
     }
 
-    fn exactly(uids: UidSet) -> Self {
+    pub fn exactly(uids: UidSet) -> Self {
         Self {
             certain: uids.clone(),
             possible: uids,

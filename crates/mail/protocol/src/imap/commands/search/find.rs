@@ -1,9 +1,10 @@
-//! Finds the messages that match, in stages: whole sets, rows, stored envelopes, and the messages'
+//! Finds the messages that match, in stages: whole sets, summaries, rows, stored envelopes, and the messages'
 //! text. Each stage looks only at the messages that those before it could not decide.
 
 use candor_mail::{Answer, Message, ModSeq, PIECE_BYTES, Query, Refusal, UidSet};
 
-use super::bounds::{Bounds, Marks};
+use super::bounds::{Bounds, Known, Marks};
+use super::narrow::Narrowing;
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
@@ -11,12 +12,15 @@ use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
+use crate::imap::summaries;
 use crate::imap::syntax::{Criteria, Key, Place};
 use crate::imap::view::View;
 use crate::{MailService, Transport};
 
 /// Few enough that nobody notices waiting behind them at the store.
 const BATCH_MESSAGES: u32 = 128;
+/// Judging them takes less than the round trips that would spare it.
+const FEW_ROWS: u64 = 512;
 
 /// How much of a message must be read. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +76,7 @@ pub async fn find(
     let stored = [Depth::Row, Depth::Envelope].into_iter();
     let mut depths = stored.filter(|&it| is_needed(it)).chain(text);
     let first = depths.next();
-    let (mut found, mut rows) = pace.wait_for(start(selection, key, first)).await?;
+    let (mut found, mut rows) = start(selection, criteria, strings, first, pace).await?;
     let mut depth = first.unwrap_or(Depth::Row);
     let stars = Stars::of(selection.view);
     loop {
@@ -114,18 +118,33 @@ pub async fn find(
 /// Brings the view up to date. Gives the messages that surely match, and the rows of the doubtful.
 async fn start(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
-    key: &Key,
+    criteria: &Criteria,
+    strings: &Strings<'_>,
     depth: Option<Depth>,
+    pace: &mut Pace<'_>,
 ) -> Result<(UidSet, Rows), Failure> {
+    let (key, mut known) = (&criteria.key, Known::default());
     let extras = Extras {
         changed_since: all_changed_since(key),
         ..depth.unwrap_or(Depth::Row).extras()
     };
+    let is_worth_narrowing = |selection: &Selection<'_, _, _>, messages: u64| {
+        let has_one_batch = !key.any_leaf(&|leaf| Depth::of(leaf, criteria) > Some(Depth::Row))
+            && messages <= FEW_ROWS;
+        extras.changed_since == ModSeq::default()
+            && !has_one_batch
+            && summaries::pay_for(selection, messages)
+    };
     let uses_marks = key.any_leaf(&Marks::cover);
-    if !uses_marks && depth.is_some() {
+    let choose = |view: &View| Bounds::of(key, view, &known).possible;
+    if !uses_marks
+        && depth.is_some()
+        && !is_worth_narrowing(selection, choose(selection.view).len())
+    {
         let guess = selection.view.lookahead();
-        let choose = |view: &View| Bounds::of(key, view, None).possible;
-        let rows = Rows::fresh(selection, choose, guess, extras).await?;
+        let rows = pace
+            .wait_for(Rows::fresh(selection, choose, guess, extras))
+            .await?;
         return Ok((UidSet::new(), rows));
     }
     let query = |view: &View| match uses_marks {
@@ -134,13 +153,33 @@ async fn start(
         },
         false => Query::Nothing,
     };
-    let marks = match selection.settled_query(query).await? {
+    known.marks = match pace.wait_for(selection.settled_query(query)).await? {
         Answer::Marked { unseen, deleted } => Some(Marks { unseen, deleted }),
         Answer::Done if !uses_marks => None,
         other => return Err(Failure::unexpected(other)),
     };
-    let bounds = Bounds::of(key, selection.view, marks.as_ref());
-    let rows = Rows::of(bounds.possible - &bounds.certain, extras);
+    let mut bounds = Bounds::of(key, selection.view, &known);
+    let mut leaves = Bounds::open_leaves(key);
+    leaves.sort_by_key(|leaf| Depth::of(leaf, criteria));
+    for leaf in leaves {
+        let mut uids = bounds.undecided();
+        if !is_worth_narrowing(selection, uids.len()) {
+            break;
+        }
+        uids.optimize();
+        let narrowing = Narrowing {
+            selection,
+            pace,
+            uids: &uids,
+        };
+        known
+            .leaves
+            .push((leaf, Box::pin(narrowing.by(leaf, strings)).await?));
+        let closer = Bounds::of(key, selection.view, &known);
+        bounds.certain |= closer.certain & &uids;
+        bounds.possible -= uids - closer.possible;
+    }
+    let rows = Rows::of(bounds.undecided(), extras);
     Ok((bounds.certain, rows))
 }
 

@@ -4,6 +4,9 @@
 mod bounds;
 mod envelope;
 mod find;
+mod gathered;
+mod narrow;
+mod recipes;
 mod report;
 mod sort;
 mod text;

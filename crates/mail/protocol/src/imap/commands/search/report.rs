@@ -9,6 +9,8 @@ use crate::imap::syntax::{Arrangement, Numbering, Returns, Search};
 use crate::imap::view::View;
 use crate::{Transport, pace};
 
+const NUMBERS_AT_ONCE: usize = 64;
+
 pub struct Report<'a, T> {
     pub connection: &'a mut Connection<T>,
     pub view: &'a View,
@@ -21,9 +23,12 @@ impl<T: Transport> Report<'_, T> {
             Arrangement::Plain => "* SEARCH",
             _ => "* SORT",
         });
-        for &uid in uids {
-            let number = self.number(uid).await?;
-            self.connection.out.put(" ").number(number);
+        for uids in uids.chunks(NUMBERS_AT_ONCE) {
+            self.make_room().await?;
+            for &uid in uids {
+                let number = self.number(uid);
+                self.connection.out.put(" ").number(number);
+            }
         }
         let out = &mut self.connection.out;
         if let Some(ModSeq(modseq)) = modseq {
@@ -51,7 +56,7 @@ impl<T: Transport> Report<'_, T> {
             (" MAX ", returns.max, uids.last()),
         ] {
             if let (true, Some(&uid)) = (is_asked, end) {
-                let number = self.number(uid).await?;
+                let number = self.number(uid);
                 self.connection.out.put(name).number(number);
             }
         }
@@ -72,11 +77,11 @@ impl<T: Transport> Report<'_, T> {
     /// Only rising runs become ranges, so the order of a sorted result is kept.
     async fn all(&mut self, uids: &[Uid]) -> Result<(), Failure> {
         let (mut run, mut gap) = (None, " ALL ");
-        for uid in uids.iter().map(Some).chain([None]) {
-            let number = match uid {
-                Some(&uid) => Some(self.number(uid).await?),
-                None => None,
-            };
+        for (index, uid) in uids.iter().map(Some).chain([None]).enumerate() {
+            if index % NUMBERS_AT_ONCE == 0 {
+                self.make_room().await?;
+            }
+            let number = uid.map(|&uid| self.number(uid));
             if let Some((first, last)) = run {
                 if number.is_some() && number == u32::checked_add(last, 1) {
                     run = Some((first, last + 1));
@@ -93,7 +98,10 @@ impl<T: Transport> Report<'_, T> {
     pub async fn threads(mut self, tokens: &[Token]) -> Result<(), Failure> {
         self.connection.out.put("* THREAD");
         let mut needs_space = true;
-        for &token in tokens {
+        for (index, &token) in tokens.iter().enumerate() {
+            if index % NUMBERS_AT_ONCE == 0 {
+                self.make_room().await?;
+            }
             if needs_space && token != Token::Close {
                 self.connection.out.put(" ");
             }
@@ -102,7 +110,7 @@ impl<T: Transport> Report<'_, T> {
                 Token::Open => self.connection.out.put("("),
                 Token::Close => self.connection.out.put(")"),
                 Token::Message(uid) => {
-                    let number = self.number(uid).await?;
+                    let number = self.number(uid);
                     self.connection.out.number(number)
                 }
             };
@@ -111,13 +119,17 @@ impl<T: Transport> Report<'_, T> {
         Ok(())
     }
 
-    /// Also makes room for it, and lets other sessions run.
-    async fn number(&mut self, uid: Uid) -> Result<u32, Failure> {
+    /// Also lets other sessions run.
+    async fn make_room(&mut self) -> Result<(), Failure> {
         self.connection.make_room().await?;
-        pace::spend(size_of_val(&uid)).await;
-        Ok(match self.command.numbering {
+        pace::spend(NUMBERS_AT_ONCE * size_of::<Uid>()).await;
+        Ok(())
+    }
+
+    fn number(&self, uid: Uid) -> u32 {
+        match self.command.numbering {
             Numbering::Uid => uid.0,
             Numbering::Sequence => self.view.sequence_number(uid),
-        })
+        }
     }
 }

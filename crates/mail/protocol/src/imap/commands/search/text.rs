@@ -9,11 +9,14 @@ use candor_mime::{
 use memchr::memmem::Finder;
 
 use super::envelope::{spellings, spellings_of_value};
+use super::gathered::Gathered;
 use crate::MailService;
 use crate::imap::content::Content;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
+use crate::imap::summaries::Packing;
+use crate::imap::summaries::grams::GRAM_BYTES;
 use crate::imap::syntax::{EnvelopeField, Place};
 
 const PIECE_BYTES: usize = 32 * 1024;
@@ -56,6 +59,11 @@ impl<'a> Strings<'a> {
         })
     }
 
+    pub fn get(&self, index: usize) -> (&Place, &Finder<'_>) {
+        let (place, finder) = &self.sought[index];
+        (place, finder)
+    }
+
     /// Tells for each string whether the message has it. Without `content`, that is known only of
     /// those that the envelope settles.
     pub async fn look_in(
@@ -70,6 +78,7 @@ impl<'a> Strings<'a> {
             strings: self,
             found: self.sought.iter().map(is_trivial).collect(),
             is_envelope_whole: structure.is_envelope_whole,
+            gathered: None,
             pace,
         };
         scan.envelope(&structure.envelope).await?;
@@ -87,6 +96,30 @@ impl<'a> Strings<'a> {
     }
 }
 
+/// A cell of all that a search for any string would look at there. The same scan does both.
+pub async fn gather(
+    place: &Place,
+    packing: Packing,
+    structure: &Structure,
+    content: &mut Content<'_, impl MailService>,
+    pace: &mut Pace<'_>,
+) -> Result<Option<Vec<u8>>, Failure> {
+    let strings = &Strings {
+        sought: vec![(place, Finder::new(""))],
+        longest_bytes: GRAM_BYTES,
+    };
+    let mut scan = Scan {
+        strings,
+        found: vec![false],
+        is_envelope_whole: structure.is_envelope_whole,
+        gathered: Some(Gathered::new(packing)),
+        pace,
+    };
+    scan.envelope(&structure.envelope).await?;
+    scan.parts(structure, content).await?;
+    Ok(scan.gathered.and_then(Gathered::into_cell))
+}
+
 fn is_in_body(place: &Place) -> bool {
     matches!(place, Place::Body | Place::Anywhere)
 }
@@ -96,6 +129,8 @@ struct Scan<'a, 'pace> {
     found: Vec<bool>,
     /// Otherwise its fields are looked at again in the header.
     is_envelope_whole: bool,
+    /// If present, it takes each text in place of the strings, which are never found.
+    gathered: Option<Gathered>,
     pace: &'a mut Pace<'pace>,
 }
 
@@ -108,7 +143,10 @@ impl Scan<'_, '_> {
     async fn look(&mut self, here: impl Fn(&Place) -> bool, folded: &str) -> Result<(), Failure> {
         for ((place, finder), found) in self.strings.sought.iter().zip(&mut self.found) {
             if !*found && here(place) {
-                *found = finder.find(folded.as_bytes()).is_some();
+                match &mut self.gathered {
+                    Some(gathered) => gathered.add(folded),
+                    None => *found = finder.find(folded.as_bytes()).is_some(),
+                }
                 self.pace.step().await?;
             }
         }
@@ -192,7 +230,13 @@ impl Scan<'_, '_> {
         {
             let bytes = match block {
                 Block::Fields(bytes) => bytes,
-                Block::Rest(bytes) => [&latest, &bytes[..]].concat().into(),
+                Block::Rest(bytes) => {
+                    // Where it is cut depends on the strings.
+                    self.gathered
+                        .iter_mut()
+                        .for_each(|it| *it = Gathered::TooLong);
+                    [&latest, &bytes[..]].concat().into()
+                }
             };
             let mut last = None;
             for field in fields(&bytes) {

@@ -2,7 +2,7 @@
 
 use candor_mail::Uid;
 
-use super::Summary;
+use super::Lineage;
 
 /// A message by its index, or beyond the messages, a stand-in for a parent that is missing.
 pub type Node = usize;
@@ -16,14 +16,14 @@ pub enum Token {
 
 /// A stand-in has no parent, and all its children are messages.
 pub struct Forest<'a> {
-    pub messages: &'a [Summary],
+    pub messages: &'a [Lineage],
     /// For each message.
     pub parents: Vec<Option<Node>>,
     nodes: usize,
 }
 
 impl<'a> Forest<'a> {
-    pub fn new(messages: &'a [Summary]) -> Self {
+    pub fn new(messages: &'a [Lineage]) -> Self {
         Self {
             messages,
             parents: vec![None; messages.len()],

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use candor_mime::MessageId;
 
-use super::Summary;
+use super::Lineage;
 use super::forest::{Forest, Node};
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Memory;
@@ -31,7 +31,7 @@ struct Graph {
     steps_left: usize,
 }
 
-pub fn link<'a>(messages: &'a [Summary], memory: &mut Memory) -> Result<Forest<'a>, Failure> {
+pub fn link<'a>(messages: &'a [Lineage], memory: &mut Memory) -> Result<Forest<'a>, Failure> {
     let references: usize = messages.iter().map(|it| it.ancestors.len()).sum();
     memory.claim(messages.len() * IDENTIFIER_BYTES)?;
     let mut graph = Graph {
@@ -118,7 +118,7 @@ impl Graph {
 
     /// Gives each message its nearest ancestor that is there. Of the missing, only a root that
     /// joins several messages stays.
-    fn without_missing(mut self, messages: &[Summary]) -> Forest<'_> {
+    fn without_missing(mut self, messages: &[Lineage]) -> Forest<'_> {
         let mut forest = Forest::new(messages);
         // For each missing root, its first child, and from the second on its stand-in.
         let mut roots: HashMap<Node, (Node, Option<Node>)> = HashMap::new();

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use super::Summary;
+use super::Lineage;
 use super::forest::{Forest, Node};
 
 /// ORDEREDSUBJECT: the earliest message with a subject is the parent of all the others.
-pub fn group(messages: &[Summary]) -> Forest<'_> {
+pub fn group(messages: &[Lineage]) -> Forest<'_> {
     let (mut forest, mut earliest) = (Forest::new(messages), HashMap::new());
     for node in forest.messages_by_date() {
         let parent = *earliest.entry(messages[node].subject).or_insert(node);

@@ -1,7 +1,7 @@
 use candor_mail::Uid;
 use candor_mime::MessageId;
 
-use super::{Summary, Token, first_id, references};
+use super::{Lineage, Token, first_id, references};
 use crate::imap::SearchBudget;
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
@@ -12,8 +12,8 @@ fn id(number: u32) -> MessageId {
     first_id(Some(format!("<{number}@x>").as_bytes())).unwrap()
 }
 
-fn message(number: u32, ancestors: impl IntoIterator<Item = u32>) -> Summary {
-    Summary {
+fn message(number: u32, ancestors: impl IntoIterator<Item = u32>) -> Lineage {
+    Lineage {
         uid: Uid(number),
         sent_seconds: 0,
         subject: None,
@@ -23,7 +23,7 @@ fn message(number: u32, ancestors: impl IntoIterator<Item = u32>) -> Summary {
     }
 }
 
-fn threads(messages: impl Iterator<Item = Summary>) -> Result<Vec<Token>, Failure> {
+fn threads(messages: impl Iterator<Item = Lineage>) -> Result<Vec<Token>, Failure> {
     let (budget, account) = (SearchBudget::default(), "a@x.test".parse().unwrap());
     let messages: Vec<_> = messages.collect();
     Ok(references::link(&messages, &mut Pace::new(&budget, &account).memory())?.tokens())
