@@ -25,6 +25,8 @@ pub(crate) struct Mailbox<'a> {
     pub shows_closed_folders: bool,
     /// The count that its folders heed. It is zero but for a change that gives out new numbers.
     pub skips: u64,
+    /// What the entries that a change adds get as their time of saving.
+    pub saving_unix_seconds: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,
     /// Present if it was opened beside a long change.
@@ -130,6 +132,7 @@ impl<'a> Mailbox<'a> {
             header,
             shows_closed_folders: false,
             skips: 0,
+            saving_unix_seconds: 0,
             is_salvaged: false,
             holding: None,
         })

@@ -265,7 +265,7 @@ impl Plan {
         mailbox: &mut Mailbox,
         advance: &mut Advance,
     ) -> Result<Progress> {
-        let tree = mailbox.tree()?;
+        let (tree, saved_unix_seconds) = (mailbox.tree()?, mailbox.saving_unix_seconds);
         let mut edit = |id, modseq| {
             let folder = mailbox.folder(pages, id);
             folder.map(|folder| FolderEdit::new(tree, folder, modseq))
@@ -273,6 +273,7 @@ impl Plan {
         let mut edits = Edits {
             plan: self,
             has_flagged: false,
+            saved_unix_seconds,
             tree,
             source: edit(self.folder, self.modseq)?,
             target: match self.action {
@@ -309,6 +310,7 @@ impl Plan {
 struct Edits<'p> {
     plan: &'p Plan,
     has_flagged: bool,
+    saved_unix_seconds: u64,
     tree: Tree,
     source: FolderEdit,
     /// Absent unless messages go to another folder.
@@ -349,7 +351,11 @@ impl Edits<'_> {
                 let target = self.target.as_mut().unwrap_or(&mut self.source);
                 let done = self.plan.uids.range_cardinality(..rows[0].0.0) as u32;
                 for ((_, entry), uid) in rows.iter().zip(first.0.saturating_add(done)..u32::MAX) {
-                    target.add_as(pages, Uid(uid), entry.clone())?;
+                    let copy = Entry {
+                        saved_unix_seconds: self.saved_unix_seconds,
+                        ..entry.clone()
+                    };
+                    target.add_as(pages, Uid(uid), copy)?;
                 }
             }
             Action::Expunge => {

@@ -77,8 +77,9 @@ pub(crate) fn put_off(
     mut mailbox: Mailbox,
     id: CallId,
     task: Task,
-    advance: Advance,
+    mut advance: Advance,
 ) -> Result<()> {
+    advance.saved_unix_seconds = mailbox.saving_unix_seconds;
     // A mailbox has one at a time.
     if mailbox.header.has_long_change {
         return Err(Stop::Unfinished);
@@ -109,6 +110,7 @@ pub(crate) fn resume(
     let tree = mailbox.tree()?;
     let Intent { receipt: id, task } = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
+    mailbox.saving_unix_seconds = advance.saved_unix_seconds;
     let (booked_bytes, was_applying) = (advance.booked_bytes(), advance.is_applying());
     disk_space::require_step(pages, booked_bytes)?;
     let meter = &mut Meter::with_stride(pages, stride);

@@ -8,13 +8,15 @@ use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::validity;
 use crate::job::stop::increase;
-use crate::job::{Result, Stop};
+use crate::job::{Result, Stop, Time};
 use crate::message::{flags, stored};
-use crate::schema::{Charge, Entry};
+use crate::schema::{Charge, Entry, level};
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES,
 };
+
+const LEVEL_OF_SAVING_TIMES: u64 = 3;
 
 impl Mailbox<'_> {
     pub fn append(
@@ -59,8 +61,14 @@ impl Mailbox<'_> {
             bytes: checked_bytes(message)?,
             structure_bytes: message.structure.len() as u32,
             stored: self.header.last_stored,
+            saved_unix_seconds: self.saving_unix_seconds,
         })
     }
+}
+
+/// What new entries get as their time of saving.
+pub(crate) fn saving_unix_seconds(pages: &mut dyn WritePages, now: Time) -> Result<u64> {
+    Ok(u64::from(level::allows(pages, LEVEL_OF_SAVING_TIMES)?) * now.unix_seconds)
 }
 
 pub(crate) fn checked_bytes(message: &NewMessage) -> Result<u64> {

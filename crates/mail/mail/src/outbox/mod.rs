@@ -159,7 +159,14 @@ impl Mailbox<'_> {
         entries.push(self.store_unfiled(pages, notice)?);
         let mut edit = FolderEdit::new(tree, inbox, modseq);
         for entry in entries {
-            edit.add(pages, Entry { modseq, ..entry })?;
+            edit.add(
+                pages,
+                Entry {
+                    modseq,
+                    saved_unix_seconds: self.saving_unix_seconds,
+                    ..entry
+                },
+            )?;
         }
         edit.finish(pages, &mut self.header)?;
         self.save(pages)?;

@@ -320,8 +320,10 @@ fn apply(
         }
         _ => true,
     };
+    let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
     let open = |pages: &mut dyn WritePages| {
         Mailbox::open_for(pages, address, listing.as_ref(), change).map(|mut mailbox| {
+            mailbox.saving_unix_seconds = saving_unix_seconds;
             mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
             mailbox
         })

@@ -21,6 +21,8 @@ pub(crate) struct Entry {
     pub bytes: u64,
     pub structure_bytes: u32,
     pub stored: StoredId,
+    /// When it came into this folder. Zero if that was below level 3.
+    pub saved_unix_seconds: u64,
 }
 
 record! {

@@ -31,6 +31,7 @@ impl Queued {
     /// The message as a folder would list it, but for its MODSEQ.
     pub fn entry(&self) -> Entry {
         Entry {
+            saved_unix_seconds: 0,
             modseq: ModSeq::default(),
             flags: Flags::default(),
             date: InternalDate {

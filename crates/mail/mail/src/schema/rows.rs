@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::records::Stored;
-use super::tagged::{Decoded, Fields, Unreadable, read_fields};
+use super::tagged::{Decoded, Field, Fields, Unreadable, read_fields};
 use super::{Entry, StoredId};
 use crate::{BatchMessage, Block, Flags, InternalDate, ModSeq, UploadId};
 
@@ -77,6 +77,7 @@ impl Stored for Entry {
         self.flags.write_fields(out);
         write_date(out, self.date);
         write(out, (self.bytes, self.structure_bytes, self.stored.0));
+        self.saved_unix_seconds.write_all(1, out);
     }
 
     fn decode(bytes: &[u8]) -> Decoded<Self> {
@@ -88,9 +89,13 @@ impl Stored for Entry {
             bytes: from.take()?,
             structure_bytes: from.take()?,
             stored: StoredId(from.take()?),
+            saved_unix_seconds: 0,
         };
-        read_fields!(from.0,);
-        Ok(entry)
+        read_fields!(from.0, 1 => saved_unix_seconds,);
+        Ok(Self {
+            saved_unix_seconds,
+            ..entry
+        })
     }
 }
 

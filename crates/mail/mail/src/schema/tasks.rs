@@ -91,6 +91,8 @@ record! {
         5 => conflicts: UidSet,
         /// Level 3. A STORE has changed some message. The folder's MODSEQ can't tell once mail has come.
         6 => has_changed: bool,
+        /// For the entries that it adds.
+        20 => saved_unix_seconds: u64,
     }
 
     /// Level 3. Without this record, a long change holds its whole mailbox.

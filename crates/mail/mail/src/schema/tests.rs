@@ -48,6 +48,7 @@ fn entry() -> Entry {
         bytes: 5000,
         structure_bytes: 300,
         stored: StoredId(9),
+        saved_unix_seconds: 0,
     }
 }
 

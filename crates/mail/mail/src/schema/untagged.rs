@@ -284,6 +284,7 @@ layouts! {
         Self { receipt: ReceiptId { origin: NodeId(origin), run, number }, task }
     };
     Advance = |from| Self {
+        saved_unix_seconds: 0,
         is_applying: from.take()?,
         next: Uid(from.take()?),
         surveyed: Charge { mail_bytes: from.take()?, overhead_bytes: from.take()? },

@@ -20,6 +20,7 @@ mod owners;
 mod packed;
 mod plain;
 mod revivals;
+mod saving_times;
 mod skips;
 mod space;
 pub(crate) mod support;
