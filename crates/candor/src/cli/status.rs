@@ -56,6 +56,7 @@ pub fn render(status: &ClusterStatus) -> String {
     notes.extend(super::database::notes(status));
     notes.extend(status.nodes.iter().filter_map(suspicion));
     notes.extend(status.nodes.iter().filter_map(|it| old_copies(status, it)));
+    notes.extend(status.nodes.iter().filter_map(no_vote));
     notes.extend(disks::notes(status));
     notes.extend(super::archive::notes(status));
     let problems = status
@@ -72,6 +73,11 @@ pub fn render(status: &ClusterStatus) -> String {
 fn old_copies(status: &ClusterStatus, node: &NodeStatus) -> Option<String> {
     let is_drained_unseen = status.may_hide_old_copies(node);
     super::fleet::tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
+}
+
+fn no_vote(node: &NodeStatus) -> Option<String> {
+    let (id, why) = (node.id, node.no_vote.as_ref()?);
+    Some(format!("Node {id} has no vote in failovers: {why}."))
 }
 
 fn suspicion(node: &NodeStatus) -> Option<String> {

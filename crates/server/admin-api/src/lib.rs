@@ -23,6 +23,7 @@ pub mod overseer;
 pub mod quarantine;
 mod repair;
 pub mod status;
+mod status_parts;
 pub mod switchover;
 pub mod test_users;
 pub mod transfer;
@@ -122,6 +123,7 @@ impl Admin {
             .route("/v1/users/{address}/restore", post(user_restore::run))
             .route("/v1/test-users", ensure)
             .merge(fleet::routes())
+            .merge(status_parts::routes())
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))
             .route("/healthz", get(async || "ok\n"))

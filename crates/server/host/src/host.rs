@@ -86,6 +86,8 @@ pub struct NodeReport {
     pub read_path: ReadPath,
     /// Absent if the disk does not tell its size.
     pub space: Option<SpaceReport>,
+    /// Why it gives no vote on the coordinator's records.
+    pub no_vote: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -416,6 +418,7 @@ impl Host {
             set_aside: self.0.set_aside.entries(),
             read_path: self.0.disk.disk.read_path(),
             space: self.0.pacer.space().report(),
+            no_vote: self.why_no_vote(),
         }
     }
 

@@ -59,6 +59,9 @@ pub struct NodeStatus {
     pub disk: Option<SpaceReport>,
     /// Set while other nodes find it slow.
     pub suspected: Option<SuspicionStatus>,
+    /// Why it does not count towards the quorum of a failover, although it is up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_vote: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -51,6 +51,7 @@ impl Survey {
             silent_old_copies: Vec::new(),
             read_path,
             disk,
+            no_vote: self.0.get(&id).and_then(|it| it.no_vote.clone()),
             suspected: suspect.map(Into::into),
         }
     }

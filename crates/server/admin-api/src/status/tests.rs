@@ -73,6 +73,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
                 set_aside: Vec::new(),
                 read_path: Default::default(),
                 space: None,
+                no_vote: None,
                 copies,
                 quarantines,
             },

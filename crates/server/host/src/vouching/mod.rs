@@ -31,6 +31,8 @@ pub(crate) struct Memory {
     /// The last poll of each copy, while it waits for the disk.
     polls: Mutex<BTreeMap<NodeId, BTreeMap<DatabaseId, Poll>>>,
     outbox: outbox::Outbox,
+    /// Why the last save failed, if it did.
+    save_error: Mutex<Option<String>>,
     /// The memory or the set of nodes has changed.
     pub changed: Notify,
     /// Each copy holds a receiver until it has first been opened, or has failed to be.
@@ -62,6 +64,24 @@ impl Host {
     pub(crate) fn voters(&self) -> Voters {
         let (present, removed) = (self.nodes(), self.0.roster.removed());
         (self.0.memory.live.lock()).voters(&self.layout().nodes, &present, removed)
+    }
+
+    pub(crate) fn why_no_vote(&self) -> Option<String> {
+        let memory = &self.0.memory;
+        if let Some(error) = &*memory.save_error.lock() {
+            return Some(format!(
+                "it cannot save memory-a and memory-b in its data folder ({error}); check that disk"
+            ));
+        }
+        let may_vote = memory.saved.borrow().as_ref().map(|it| it.may_vote);
+        let why = match may_vote {
+            Some(true) => return None,
+            Some(false) => {
+                "its data folder is new, and has yet to hear the coordinator and most other nodes"
+            }
+            None => "it has yet to read its data folder",
+        };
+        self.uses_memory().then(|| why.to_owned())
     }
 
     fn uses_memory(&self) -> bool {
@@ -106,7 +126,7 @@ pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
     };
-    let (memory, mut told, mut has_warned) = (&host.0.memory, Voters::default(), false);
+    let (memory, mut told) = (&host.0.memory, Voters::default());
     {
         let mut live = memory.live.lock();
         live.merge(&loaded);
@@ -137,10 +157,14 @@ pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
             return;
         };
         files = returned;
+        let last_error = std::mem::replace(
+            &mut *memory.save_error.lock(),
+            outcome.as_ref().err().cloned(),
+        );
         match outcome {
-            Ok(saved) => (_, has_warned) = (memory.saved.send_replace(Some(saved)), false),
+            Ok(saved) => _ = memory.saved.send_replace(Some(saved)),
             Err(error) => {
-                if !std::mem::replace(&mut has_warned, true) {
+                if last_error.is_none() {
                     tracing::warn!(%error, "cannot save what this node has seen of the coordinator");
                 }
                 tokio::time::sleep(SAVE_AGAIN_AFTER).await;
