@@ -12,7 +12,7 @@ Each node also read its own record again whenever any node's changed. The figure
 | The same, at a load average of 190 | 48 | 32 s | 45,596 | 89,118 | 11.4 s |
 | Requests also gather for a while after a start, at a load average of 60 | 48 | 6.1 s | 4,341 | 13,213 | 2.6 s |
 
-The last two differ in load too, so that gain is overstated. The batched polls were not measured by themselves.
+The last two differ in load too, so that gain is overstated. With it, a later run of 20 nodes took 6.6 s and 3,232 calls, so at that size it may gain nothing. The batched polls were not measured by themselves.
 
 **Wrong guesses.**
 - That batches grow by themselves when etcd is slow. At 48 nodes they did not grow enough: claims timed out, and were made again.
