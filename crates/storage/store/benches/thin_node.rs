@@ -136,7 +136,7 @@ fn repair_storm(store: &mut Store, disk: &Disk, pages: u32, calls: &mut LongestC
     let zeros = Arc::new(Buffer::zeroed(PAGE_BYTES));
     lost.iter()
         .for_each(|&page| disk.inner().lose(page, &zeros));
-    calls.time("in the storm", || store.check_metadata());
+    calls.time("in the storm", || store.check_recent_metadata());
     for batch in lost.chunks(32) {
         store.inspect(ReadId(0), batch.to_vec());
         calls.settle("in the storm", store, disk);

@@ -61,6 +61,10 @@ impl Fingerprint {
         Self(first.get().max(1).to_le_bytes())
     }
 
+    pub fn bits(self) -> u32 {
+        u32::from_le_bytes(self.0)
+    }
+
     pub fn is_known(self) -> bool {
         self != Self::UNKNOWN
     }

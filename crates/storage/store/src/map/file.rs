@@ -68,6 +68,11 @@ impl MapExtent {
         self.bytes == 0
     }
 
+    /// It takes more than a few reads.
+    pub fn is_large(&self) -> bool {
+        self.bytes > 4 * READ_BYTES
+    }
+
     fn is_part_of(&self, later: &Self) -> bool {
         self.generation == later.generation && self.bytes <= later.bytes
     }

@@ -121,8 +121,8 @@ impl Iterator for MapParts {
         let (first, map) = (self.next?, &self.image.map);
         let mut part;
         (part, self.next) = match &self.only {
-            Some(pages) => pack(map, pages.range(first..).copied()),
-            None => pack(map, map.entries(first).map(|(page, _)| page)),
+            Some(pages) => pack(map, pages.range(first..).map(|&it| (it, map.position(it)))),
+            None => pack(map, map.entries(first)),
         };
         let close = self.next.is_none().then(|| Close {
             point: self.image.point,
@@ -140,18 +140,20 @@ impl Iterator for MapParts {
 }
 
 /// One open part, and the first page that did not fit.
-fn pack(map: &FlushMap, pages: impl Iterator<Item = PageId>) -> (MapPart, Option<PageId>) {
+fn pack(
+    map: &FlushMap,
+    entries: impl Iterator<Item = (PageId, Position)>,
+) -> (MapPart, Option<PageId>) {
     let mut part = MapPart {
         spans: Vec::new(),
         ending: Ending::Open,
         fingerprints: Vec::new(),
     };
     let mut end = 0;
-    for page in pages {
+    for (page, version) in entries {
         if part.spans.len() == SPANS_PER_PART || part.fingerprints.len() == PAGES_PER_PART {
             return (part, Some(page));
         }
-        let version = map.position(page);
         match part.spans.last_mut() {
             Some(last) if page.0 == end && last.version == version => last.pages += 1,
             _ => part.spans.push(Span {
@@ -228,10 +230,8 @@ impl MapBuilder {
                 .checked_add(span.pages)
                 .filter(|&end| end <= MAX_PAGES)?;
             self.newest_version = self.newest_version.max(span.version);
-            for page in first..end {
-                let fingerprint = fingerprints.next().unwrap_or(Fingerprint::UNKNOWN);
-                self.map.set(PageId(page), span.version, fingerprint);
-            }
+            self.map
+                .set_run(first..end, span.version, &mut fingerprints);
         }
         Some(())
     }

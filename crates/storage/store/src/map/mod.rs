@@ -2,14 +2,17 @@
 //!
 //! It is a function of the log alone, and lives in memory, so checking a page costs no I/O.
 
+mod chunk;
 mod file;
 mod image;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use chunk::{CHUNK_PAGES, Chunk};
 pub(crate) use file::{MapExtent, append, has_snapshot, read, read_beyond};
 pub use image::{MapBuilder, MapImage, MapPart, MapParts};
 
@@ -17,20 +20,7 @@ use crate::log::Epochs;
 use crate::page::{Fingerprint, Stamp};
 use crate::{Identity, Lsn, PageId, Position, VerifiedPage};
 
-const CHUNK_PAGES: usize = 2048;
-
-#[derive(Clone)]
-struct Chunk {
-    positions: [Position; CHUNK_PAGES],
-    fingerprints: [Fingerprint; CHUNK_PAGES],
-}
-
-impl Chunk {
-    const EMPTY: Self = Self {
-        positions: [Lsn::NEVER.position; CHUNK_PAGES],
-        fingerprints: [Fingerprint::UNKNOWN; CHUNK_PAGES],
-    };
-}
+const STRIDE_PAGES: u32 = CHUNK_PAGES as u32;
 
 /// A sum over all entries, so one change updates it without looking at the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +43,7 @@ impl Digest {
     }
 }
 
-/// Twelve bytes a page: the position and the fingerprint. The epoch follows from where each began.
+/// Each page's position and fingerprint. The epoch follows from where each began.
 /// The digest covers only the positions.
 ///
 /// Clones share their chunks until one side changes them, which is how a checkpoint or a seed
@@ -76,11 +66,11 @@ impl FlushMap {
     }
 
     pub fn position(&self, page: PageId) -> Position {
-        (self.place(page)).map_or(Lsn::NEVER.position, |(chunk, at)| chunk.positions[at])
+        (self.place(page)).map_or(Lsn::NEVER.position, |(chunk, at)| chunk.position(at))
     }
 
     pub fn fingerprint(&self, page: PageId) -> Fingerprint {
-        (self.place(page)).map_or(Fingerprint::UNKNOWN, |(chunk, at)| chunk.fingerprints[at])
+        (self.place(page)).map_or(Fingerprint::UNKNOWN, |(chunk, at)| chunk.fingerprint(at))
     }
 
     pub fn stamp(&self, identity: Identity, page: PageId) -> Stamp {
@@ -95,17 +85,39 @@ impl FlushMap {
     }
 
     pub fn set(&mut self, page: PageId, position: Position, fingerprint: Fingerprint) {
-        let index = page.0 as usize;
-        if self.chunks.len() <= index / CHUNK_PAGES {
-            self.chunks.resize(index / CHUNK_PAGES + 1, None);
+        self.set_run(
+            page.0..page.0 + 1,
+            position,
+            &mut std::iter::once(fingerprint),
+        );
+    }
+
+    /// Gives the pages one position, and each the next of the fingerprints.
+    fn set_run(
+        &mut self,
+        mut pages: Range<u32>,
+        position: Position,
+        fingerprints: &mut impl Iterator<Item = Fingerprint>,
+    ) {
+        while !pages.is_empty() {
+            let (number, first) = (
+                pages.start as usize / CHUNK_PAGES,
+                pages.start / STRIDE_PAGES * STRIDE_PAGES,
+            );
+            if self.chunks.len() <= number {
+                self.chunks.resize(number + 1, None);
+            }
+            let chunk = self.chunks[number].get_or_insert_with(|| Arc::new(Chunk::new(first)));
+            let (chunk, end) = (Arc::make_mut(chunk), pages.end.min(first + STRIDE_PAGES));
+            let others = self.digest.0.wrapping_sub(chunk.sums.positions.0);
+            chunk.set(
+                (pages.start - first) as usize..(end - first) as usize,
+                position,
+                fingerprints,
+            );
+            self.digest = Digest(others.wrapping_add(chunk.sums.positions.0));
+            (self.page_count, pages.start) = (self.page_count.max(end), end);
         }
-        let chunk = self.chunks[index / CHUNK_PAGES].get_or_insert_with(|| Arc::new(Chunk::EMPTY));
-        let chunk = Arc::make_mut(chunk);
-        chunk.fingerprints[index % CHUNK_PAGES] = fingerprint;
-        let entry = &mut chunk.positions[index % CHUNK_PAGES];
-        self.digest = self.digest.moved(page, *entry, position);
-        *entry = position;
-        self.page_count = self.page_count.max(page.0 + 1);
     }
 
     /// Fills in an unknown fingerprint from a page that has passed its check.
@@ -136,39 +148,149 @@ impl FlushMap {
     }
 
     pub fn entries_in(&self, pages: Range<u32>) -> impl Iterator<Item = (PageId, Position)> {
-        let (end, stride) = (pages.end.min(self.page_count), CHUNK_PAGES as u32);
-        // One far page must not cost a walk over all the numbers before it.
-        (pages.start / stride..end.div_ceil(stride))
-            .filter(|&chunk| self.chunks[chunk as usize].is_some())
-            .flat_map(move |chunk| pages.start.max(chunk * stride)..end.min((chunk + 1) * stride))
-            .map(|page| (PageId(page), self.position(PageId(page))))
-            .filter(|&(_, position)| position != Lsn::NEVER.position)
+        self.changed_in(pages, Position(0))
     }
 
-    /// Sums the entries afresh, to notice a map that was damaged in memory.
-    pub fn matches_its_digest(&self) -> bool {
-        let add = |sum: Digest, (page, position)| sum.moved(page, Lsn::NEVER.position, position);
-        self.entries(PageId(0)).fold(Digest::EMPTY, add) == self.digest
+    /// Those of the pages whose last change is at `since` or later.
+    pub fn changed_in(
+        &self,
+        pages: Range<u32>,
+        since: Position,
+    ) -> impl Iterator<Item = (PageId, Position)> {
+        let since = since.max(Lsn::NEVER.position + 1);
+        let chunks = self
+            .chunks_of(pages.clone())
+            .filter(move |it| it.newest >= since);
+        chunks.flat_map(move |chunk| {
+            let index = |page: u32| CHUNK_PAGES.min(page.saturating_sub(chunk.page(0).0) as usize);
+            (chunk.positions(index(pages.start)..index(pages.end)))
+                .filter(move |&(_, position)| position >= since)
+                .map(|(index, position)| (chunk.page(index), position))
+        })
+    }
+
+    fn chunks_of(&self, pages: Range<u32>) -> impl Iterator<Item = &Chunk> {
+        let chunks = self
+            .chunks
+            .iter()
+            .take(pages.end.div_ceil(STRIDE_PAGES) as usize);
+        chunks
+            .skip(pages.start as usize / CHUNK_PAGES)
+            .filter_map(Option::as_deref)
+    }
+
+    /// The pages that the two maps give different versions or different content.
+    pub fn differences(&self, other: &Self) -> RoaringBitmap {
+        let endless = Position(u64::MAX);
+        let same_epochs_end = self.epochs.shared_end(endless, &other.epochs, endless);
+        let mut pages = RoaringBitmap::new();
+        for number in 0..self.chunks.len().max(other.chunks.len()) {
+            let first = number as u32 * STRIDE_PAGES;
+            let range = first..first + STRIDE_PAGES;
+            match [self, other].map(|map| map.chunks.get(number).and_then(Option::as_deref)) {
+                [Some(ours), Some(theirs)]
+                    if ours.sums == theirs.sums && ours.newest < same_epochs_end => {}
+                [Some(ours), Some(theirs)] => {
+                    let both = ours
+                        .positions(0..CHUNK_PAGES)
+                        .zip(theirs.positions(0..CHUNK_PAGES));
+                    let differing = both.filter(|&((index, at), (_, their_position))| {
+                        at != their_position
+                            || ours
+                                .fingerprint(index)
+                                .contradicts(theirs.fingerprint(index))
+                            || (at >= same_epochs_end
+                                && self.epochs.lsn(at) != other.epochs.lsn(at))
+                    });
+                    pages.extend(differing.map(|((index, _), _)| ours.page(index).0));
+                }
+                [Some(only), None] | [None, Some(only)]
+                    if only.sums.written_pages == CHUNK_PAGES =>
+                {
+                    pages.insert_range(range);
+                }
+                _ => {
+                    let written = self
+                        .entries_in(range.clone())
+                        .chain(other.entries_in(range));
+                    pages.extend(written.map(|(page, _)| page.0));
+                }
+            }
+        }
+        pages
+    }
+
+    /// Sums the chunks that begin among those pages afresh, to notice damage in memory.
+    /// With the first goes the sum of all their sums.
+    pub fn matches_its_digests(&self, pages: Range<u32>) -> bool {
+        let sums = self
+            .chunks_of(0..self.page_count)
+            .map(|it| it.sums.positions.0);
+        let mut chunks = self.chunks_of(pages.start.next_multiple_of(STRIDE_PAGES)..pages.end);
+        chunks.all(Chunk::matches_its_sums)
+            && (pages.start > 0 || sums.fold(0, u64::wrapping_add) == self.digest.0)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let filled = self.chunks.iter().flatten().count();
-        filled * size_of::<Chunk>() + self.chunks.capacity() * size_of::<usize>()
+        let chunks = self.chunks_of(0..self.page_count).map(Chunk::memory_bytes);
+        chunks.sum::<usize>() + self.chunks.capacity() * size_of::<usize>()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Epoch;
+    use crate::envelope::Checksum;
+
+    /// A hundredth of the map of 200 GB, after 2 TB of log.
+    fn memory_bytes_for_2_gb(body_pages: u32) -> usize {
+        let mut map = FlushMap::default();
+        for page in 0..(2_000_000_000 / crate::PAGE_BYTES) as u32 {
+            let position = Position(2 << 40) + u64::from(page / body_pages);
+            map.set(PageId(page), position, Fingerprint::UNKNOWN);
+        }
+        map.memory_bytes()
+    }
 
     // Known issue, expected to fail: the map lives in memory, and the bound does not grow with it.
     #[test]
     #[should_panic(expected = "passes the bound")]
     fn the_map_of_200_gb_fits_in_the_64_mib_of_a_copy() {
-        let (mut map, pages) = (FlushMap::default(), 200_000_000_000 / crate::PAGE_BYTES);
-        for page in (0..pages as u32).step_by(CHUNK_PAGES) {
-            map.set(PageId(page), Position::START, Fingerprint::UNKNOWN);
-        }
-        assert!(map.memory_bytes() <= 64 << 20, "it passes the bound");
+        assert!(
+            100 * memory_bytes_for_2_gb(1) <= 64 << 20,
+            "it passes the bound"
+        );
+    }
+
+    #[test]
+    fn a_page_takes_6_bytes_in_usual_mail_and_11_at_worst() {
+        let pages = 2_000_000_000 / crate::PAGE_BYTES;
+        assert!(memory_bytes_for_2_gb(5) <= 6 * pages);
+        assert!(memory_bytes_for_2_gb(1) <= 11 * pages);
+    }
+
+    #[test]
+    fn no_difference_hides_in_a_chunk_that_is_passed_over() {
+        let (mut ours, start) = (FlushMap::default(), Position::START);
+        let [one, another] = [b"1", b"2"].map(|it| Fingerprint::of(Checksum::of(it)));
+        ours.set_run(0..9000, start, &mut std::iter::repeat(one));
+        ours.set(PageId(7000), start + 9, one);
+        let mut theirs = ours.clone();
+        theirs.set(PageId(5), start + 1, one);
+        theirs.set(PageId(3000), start, another);
+        theirs.set(PageId(5000), start, Fingerprint::UNKNOWN);
+        theirs.epochs.push(Lsn {
+            epoch: Epoch(2),
+            position: start + 9,
+        });
+        theirs.set_run(12_000..17_000, start + 2, &mut std::iter::repeat(one));
+
+        let expected = RoaringBitmap::from_iter([5, 3000, 7000].into_iter().chain(12_000..17_000));
+        assert_eq!(ours.differences(&theirs), expected);
+        assert_eq!(theirs.differences(&ours), expected);
+        let changed = theirs.changed_in(6..12_001, start + 1).map(|it| it.0.0);
+        assert_eq!(Vec::from_iter(changed), [7000, 12_000]);
+        assert!(theirs.matches_its_digests(0..17_000));
     }
 }

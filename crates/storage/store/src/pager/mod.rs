@@ -239,13 +239,7 @@ impl Pager {
 
     /// The pages that this copy's disk cannot be expected to hold at `other`'s versions.
     pub fn behind(&self, other: &FlushMap) -> RoaringBitmap {
-        let written = self.map.entries(PageId(0)).chain(other.entries(PageId(0)));
-        let mut behind: RoaringBitmap = written
-            .filter(|&(page, _)| {
-                self.map.version(page) != other.version(page) || self.map.contradicts(other, page)
-            })
-            .map(|(page, _)| page.0)
-            .collect();
+        let mut behind = self.map.differences(other);
         behind.extend(self.backlog.pages().map(|page| page.0));
         behind |= self.states.pending();
         behind.optimize();

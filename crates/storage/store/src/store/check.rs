@@ -1,9 +1,12 @@
 //! The full check: every page from the disk, then the retained log, the map and the root.
 //! It runs beside the copy's other work.
 
+use std::ops::Range;
+
 use candor_disk::FileKind;
 
 use super::{Finished, Store};
+use crate::map::MapExtent;
 use crate::outbox::Event;
 use crate::pager::Purpose;
 use crate::root::Root;
@@ -95,48 +98,64 @@ impl Store {
                 let pages: Vec<_> = (pages.take(PAGES_IN_FLIGHT as usize / 2))
                     .take_while(|&page| !self.pager.is_busy(page))
                     .collect();
-                check.next += pages.len() as u32;
+                let range = check.next..check.next + pages.len() as u32;
+                check.next = range.end;
                 check.in_flight += pages.len() as u32;
                 self.flush_now |= pages.is_empty();
                 self.pager.load(&pages, Purpose::Check, &mut self.out);
+                self.check_map_in_memory(range);
             }
             Stage::Pages => {}
         }
     }
 
     fn check_files(&mut self) {
-        self.check_map_in_memory();
         let mut boundaries: Vec<_> = self.retained_boundaries().collect();
         boundaries.push(self.applied().position);
         let stretches = boundaries
             .windows(2)
             .map(|pair| self.log.epochs.runs(pair[0], pair[1]));
-        self.read_files(stretches.flatten().collect(), Finished::FilesChecked);
+        self.read_files(stretches.flatten().collect(), None, Finished::FilesChecked);
     }
 
     /// Checks the saved map and the root, and writes them afresh if they are damaged.
     pub fn check_metadata(&mut self) {
         if !self.is_seeding() {
-            self.read_files(Vec::new(), Finished::MetadataChecked);
+            self.read_files(Vec::new(), None, Finished::MetadataChecked);
         }
     }
 
-    /// Stops the copy if its flush map no longer adds up.
-    pub fn check_map_in_memory(&mut self) {
-        if !self.pager.map.matches_its_digest() {
+    /// The same, but of a large map only what was written since the start or the last check.
+    /// A fault takes recent writes, and the scrubber comes round to the rest.
+    pub fn check_recent_metadata(&mut self) {
+        if !self.is_seeding() {
+            let known = Some(self.checked_map).filter(MapExtent::is_large);
+            self.read_files(Vec::new(), known, Finished::MetadataChecked);
+        }
+    }
+
+    /// Stops the copy if that part of its flush map no longer adds up.
+    pub fn check_map_in_memory(&mut self, pages: Range<u32>) {
+        if !pages.is_empty() && !self.pager.map.matches_its_digests(pages) {
             let (database, position) = (self.config.database, self.applied().position);
             self.fail(StoreError::MapDiverged { database, position });
         }
     }
 
-    fn read_files(&mut self, runs: Vec<Run>, then: fn(FileFindings) -> Finished) {
+    fn read_files(
+        &mut self,
+        runs: Vec<Run>,
+        known_map: Option<MapExtent>,
+        then: fn(FileFindings) -> Finished,
+    ) {
         if self.failure.is_some() {
             return;
         }
         let (config, root) = (self.config, self.checkpoints.root.clone());
+        self.checked_map = root.map;
         let is_amended = self.checkpoints.root_is_amended;
         self.proceed(Routine::start(move |io| async move {
-            then(read_files(&io, &config, root, is_amended, runs).await)
+            then(read_files(&io, &config, root, is_amended, runs, known_map).await)
         }));
     }
 
@@ -183,6 +202,7 @@ async fn read_files(
     root: Root,
     is_amended: bool,
     runs: Vec<Run>,
+    known_map: Option<MapExtent>,
 ) -> FileFindings {
     let mut in_log = Vec::new();
     for mut run in runs {
@@ -199,7 +219,9 @@ async fn read_files(
             }
         }
     }
-    let in_map = map::read(io, config, root.map, |_| Ok(())).await.err();
+    let in_map = map::read_beyond(io, config, known_map, root.map, |_| Ok(()))
+        .await
+        .err();
     let in_root = match Root::read(io, config, root.sequence).await {
         Ok(found) if found == root || (is_amended && found.sequence == root.sequence) => None,
         Ok(_) => Some(Finding {

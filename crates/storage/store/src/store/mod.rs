@@ -42,6 +42,7 @@ pub use unread::{OpeningRetries, ReadErrorTimer};
 
 use crate::cache::Tenant;
 use crate::log::{Log, Stretch};
+use crate::map::MapExtent;
 use crate::outbox::{Event, Outbox, Then};
 use crate::pager::{Pager, Purpose};
 use crate::recovery::Recovered;
@@ -67,6 +68,8 @@ pub struct Store {
     leader: Option<Leader>,
     time: Option<u64>,
     check: Option<Check>,
+    /// The saved map, as of the start or the last check.
+    checked_map: MapExtent,
     read_back: ReadBack,
     map_read_back: MapReadBack,
     segments: Segments,
@@ -117,6 +120,7 @@ impl Store {
         let to_read_back =
             recovered.root.read_back_from.min(image.point.position)..image.point.position;
         let mut store = Self {
+            checked_map: recovered.root.map,
             read_back: ReadBack::default(),
             map_read_back: MapReadBack::new(to_read_back.start.min(recovered.map_on_disk)),
             segments: recovered.segments,

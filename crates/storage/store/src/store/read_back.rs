@@ -206,7 +206,7 @@ impl Store {
 
     /// Every page that was changed from `position` on.
     pub(super) fn pages_changed_since(&self, position: Position) -> RoaringBitmap {
-        let changed = self.written(0..u32::MAX).filter(|&(_, at)| at >= position);
+        let changed = self.changed_since(0..u32::MAX, position);
         changed.map(|(page, _)| page.0).collect()
     }
 

@@ -89,6 +89,15 @@ impl Store {
         self.pager.map.entries_in(pages)
     }
 
+    /// Those whose last change is at `position` or later. Parts of the map that have none cost nothing.
+    pub fn changed_since(
+        &self,
+        pages: Range<u32>,
+        position: Position,
+    ) -> impl Iterator<Item = (PageId, Position)> {
+        self.pager.map.changed_in(pages, position)
+    }
+
     /// A page number that is saved with each checkpoint, for a scrubber to resume from.
     pub fn bookmark(&self) -> PageId {
         self.bookmark

@@ -235,14 +235,18 @@ impl Store {
     /// the same version here, and a page with the same version the same content.
     pub fn contradicts(&self, seed: &MapImage) -> bool {
         let (ours, theirs, applied) = (&self.pager.map, &seed.map, self.applied().position);
-        let mut written = ours.entries(PageId(0)).chain(theirs.entries(PageId(0)));
         let ids = theirs.epochs.ids_since(Position(0));
+        let is_unexplained = |page| {
+            ours.contradicts(theirs, page)
+                || (seed.point.position >= applied && theirs.position(page) < applied)
+        };
         self.epoch_ids().iter().any(|id| id.contradicts(ids))
-            || (ours.entries(PageId(0))).any(|(page, _)| ours.contradicts(theirs, page))
-            || (seed.point.position >= applied
-                && written.any(|(page, _)| {
-                    theirs.position(page) < applied && theirs.version(page) != ours.version(page)
-                }))
+            || (applied > Position::START
+                && ours
+                    .differences(theirs)
+                    .iter()
+                    .map(PageId)
+                    .any(is_unexplained))
     }
 
     /// A seed is committed, and so is as much of this log as led to it. The rest is cut.

@@ -74,6 +74,7 @@ impl Scrub {
                 // A busy page is being read or written anyway, and pending ones are the fetcher's.
                 let pages = (from..until).filter(|&page| !cx.store.pending().contains(page));
                 cx.store.inspect(id, pages.map(PageId).collect());
+                cx.store.check_map_in_memory(from..until);
                 cx.store.set_bookmark(PageId(until));
                 self.reading = Some(id);
             }
@@ -91,7 +92,6 @@ impl Scrub {
                 }
                 Some(_) => {}
                 None => {
-                    cx.store.check_map_in_memory();
                     cx.store.check_metadata();
                     cx.cases.counts.scrub_passes += 1;
                     self.stage = Stage::Resting;

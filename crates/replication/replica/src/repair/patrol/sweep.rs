@@ -134,7 +134,9 @@ impl Sweep {
             return;
         };
         let until = from.saturating_add(SEARCH_PAGES);
-        let found = cx.store.written(*from..until).filter(|(page, position)| {
+        let oldest = Position(stretches.first().map_or(0, |it| it * STRETCH_BYTES));
+        let recent = cx.store.changed_since(*from..until, oldest);
+        let found = recent.filter(|(page, position)| {
             stretches.contains(&(position.0 / STRETCH_BYTES))
                 && !cx.store.pending().contains(page.0)
         });
@@ -162,7 +164,7 @@ impl Sweep {
             .is_none_or(|at| cx.since(at) > 3 * SWEEP_AGAIN_AFTER)
         {
             self.files_checked_at = Some(cx.now);
-            cx.store.check_metadata();
+            cx.store.check_recent_metadata();
             log.sweep_from(Position(
                 cx.store
                     .applied()
