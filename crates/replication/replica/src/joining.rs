@@ -38,6 +38,15 @@ impl Context {
             && !self.store.is_seeding()
     }
 
+    pub fn is_verifying(&self) -> bool {
+        self.verification == Verification::Running
+    }
+
+    pub fn is_being_brought_in(&self) -> bool {
+        let moving = self.coordinator.known.as_ref().and_then(|it| it.moving);
+        moving.is_some_and(|it| it.joining == self.me)
+    }
+
     pub fn tell_lost_pages(&mut self, joining: NodeId, lost: &BTreeSet<PageId>) {
         self.send(joining, Message::LostPages(digest(lost)));
     }

@@ -89,6 +89,10 @@ impl Cases {
         self.open.len()
     }
 
+    pub fn pages_from(&self, first: PageId) -> impl Iterator<Item = PageId> {
+        self.open.range(first..).map(|(&page, _)| page)
+    }
+
     pub fn open(&mut self, fault: PageFault, now: Duration) {
         self.counts.pages_detected += 1;
         let incident = Incident {

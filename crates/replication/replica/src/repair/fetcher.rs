@@ -17,13 +17,12 @@ use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 
 use super::attempts::Attempts;
 use super::pacer::{Grant, Supplier, Urgency};
-use super::{BATCH_PAGES, RepairSource, SourceFailure, fetch_pages};
+use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure, fetch_pages};
 use crate::NodeId;
 use crate::context::Context;
 
 /// The pacer usually allows far fewer.
 const MAX_REQUESTS: usize = 48;
-const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many pending pages are looked over at a time for some that are due.
 const SCAN_PAGES: usize = 512;
 /// A busy index page has a long history, which must not hold up its readers or the rest of a batch.
@@ -181,7 +180,12 @@ impl Fetcher {
     }
 
     /// Returns whether it asked a peer for anything.
-    pub fn advance(&mut self, cx: &mut Context, holding_up_the_log: &[PageId]) -> bool {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        holding_up_the_log: &[PageId],
+        seed: &BulkSeed,
+    ) -> bool {
         if self.is_idle(cx) {
             self.attempts.forget_all();
             return false;
@@ -201,7 +205,7 @@ impl Fetcher {
                 break;
             }
         }
-        while cx.now >= self.cursor_rests_until && self.ask_in_background(cx) {}
+        while cx.now >= self.cursor_rests_until && self.ask_in_background(cx, seed) {}
         std::mem::take(&mut self.asked_a_peer)
     }
 
@@ -274,17 +278,17 @@ impl Fetcher {
         }
     }
 
-    fn ask_in_background(&mut self, cx: &mut Context) -> bool {
-        let ahead = cx
-            .store
-            .pending()
-            .range(self.cursor.0..)
-            .map(PageId)
-            .take(SCAN_PAGES);
+    /// Of the pages that a seed has yet to pass, it takes only those that the disk has lied about.
+    fn ask_in_background(&mut self, cx: &mut Context, seed: &BulkSeed) -> bool {
+        let seeded = seed.first_page().max(self.cursor);
+        let passed = cx.store.pending().range(self.cursor.0..).map(PageId);
+        let passed = passed.take_while(|&page| page < seeded);
+        let ahead = passed.chain(cx.cases.pages_from(seeded)).take(SCAN_PAGES);
         let mut last = None;
         let free = ahead
             .inspect(|&page| last = Some(page))
-            .filter(|&page| self.is_free(cx, page));
+            .filter(|&page| cx.store.pending().contains(page.0))
+            .filter(|&page| self.is_free(cx, page) && !seed.has_run_with(page));
         let mut pages: Vec<_> = free.take(BATCH_PAGES).collect();
         let Some(&first) = pages.first() else {
             self.cursor = last.map_or(PageId(0), |last| PageId(last.0 + 1));
@@ -297,13 +301,9 @@ impl Fetcher {
         // A page that is only probably out of date may be right on this disk after all.
         let is_unread = cx.store.damage(first).is_none();
         pages.retain(|&page| cx.store.damage(page).is_none() == is_unread);
-        let urgency = match cx.lacks_seeded_pages() {
-            true => Urgency::Seed,
-            false => Urgency::Background,
-        };
         let went_on = match is_unread {
-            true => self.send(cx, Supplier::Disk, pages, urgency),
-            false => self.ask(cx, pages, urgency),
+            true => self.send(cx, Supplier::Disk, pages, Urgency::Background),
+            false => self.ask(cx, pages, Urgency::Background),
         };
         // Its own answers wake it sooner. Polling the pacer at every event would be a waste.
         if !went_on && self.requests.is_empty() {
@@ -376,7 +376,8 @@ impl Fetcher {
                 return true;
             }
             // The log's window being full is no reason to load a peer.
-            if is_a_choice && (place, supplier) == (0, Supplier::Log) && urgency >= Urgency::Seed {
+            if is_a_choice && (place, supplier, urgency) == (0, Supplier::Log, Urgency::Background)
+            {
                 return false;
             }
         }

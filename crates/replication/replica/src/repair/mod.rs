@@ -2,6 +2,7 @@
 //!
 //! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
 //! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
+//! - `bulk_seed` fills a seeded copy from its peers, as fast as the `seed_window` allows.
 //! - `lending` bridges a hole in the kept log with a peer's record.
 //! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
@@ -12,6 +13,7 @@
 //! Any copy may be a source, trusted or not: the store checks each patch against its own log.
 
 mod attempts;
+mod bulk_seed;
 mod cases;
 mod fetcher;
 mod hedge;
@@ -23,13 +25,17 @@ mod pass;
 mod patrol;
 mod retention;
 mod scrub_queue;
+mod seed_window;
 mod source;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use candor_disk::Buffer;
 use candor_store::{CheckReport, EpochId, Finding, PageFault, PageId, Position, ReadId};
 
+use bulk_seed::BulkSeed;
 pub(crate) use cases::Cases;
 pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
 use fetcher::Fetcher;
@@ -48,6 +54,7 @@ use crate::{Message, NodeId};
 
 /// The most pages in one request.
 const BATCH_PAGES: usize = 32;
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The peer answers once it has applied the log through the pages' present versions.
 fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
@@ -71,6 +78,7 @@ fn epochs_at(cx: &Context, positions: impl IntoIterator<Item = Position>) -> Vec
 pub(crate) struct Repair {
     pub hedges: Hedges,
     pub fetcher: Fetcher,
+    seed: BulkSeed,
     pub source: Source,
     pub lending: Lending,
     pub patrol: Patrol,
@@ -88,6 +96,7 @@ pub(crate) struct Repair {
 impl Repair {
     pub fn is_idle(&self, cx: &Context) -> bool {
         self.fetcher.is_idle(cx)
+            && self.seed.is_idle()
             && self.source.is_idle()
             && self.patrol.is_idle()
             && self.log_patrol.is_idle()
@@ -117,9 +126,18 @@ impl Repair {
             id, images, lag, ..
         } = answer;
         (self.fetcher).note_denials(from, id, images.len(), &answer.undecided);
-        if let Some(images) = self.hedges.answered(cx, id, images) {
+        if let Some(images) = self.hedges.answered(cx, id, images)
+            && let Some(images) = self.seed.answered(cx, from, id, images, lag)
+        {
             self.fetcher.peer_answered(cx, from, id, images, lag);
         }
+    }
+
+    pub fn inspected(&mut self, cx: &Context, id: ReadId) {
+        self.seed.inspected(id);
+        self.fetcher.inspected(cx, id);
+        self.patrol.inspected(cx, id);
+        self.retention.inspected(cx, id);
     }
 
     pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
@@ -138,13 +156,16 @@ impl Repair {
         if !cx.store.has_pages() {
             return false;
         }
+        self.seed.advance(cx);
         self.retention.heed_respite(cx);
         self.patrol
-            .advance(cx, &mut self.log_patrol, &mut self.retention);
+            .advance(cx, &mut self.log_patrol, &mut self.retention, &self.seed);
         self.retention.advance(cx, &mut self.log_patrol);
         self.log_patrol.advance(cx);
         self.seek_last_block(cx);
-        let has_asked = self.fetcher.advance(cx, &Patrol::holding_up_the_log(cx));
+        let has_asked = self
+            .fetcher
+            .advance(cx, &Patrol::holding_up_the_log(cx), &self.seed);
         self.is_asleep = self.is_idle(cx);
         has_asked
     }

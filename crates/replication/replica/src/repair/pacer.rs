@@ -17,27 +17,25 @@ use serde::{Deserialize, Serialize};
 use super::hedge::HedgeBudget;
 use super::lies::{Lies, LyingSpell};
 use super::scrub_queue::{ScrubQueue, Turn};
+use super::seed_window::{SeedWindow, SeedWork};
 use crate::{Health, NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
-/// Until a seed is done, all three copies copy their log to segments. On a saturated disk that costs
-/// mail more than the seed does, so a seed does not yield below this.
-const MIN_SEED_WINDOW_PAGES: usize = 96;
 const MAX_WINDOW_PAGES: f64 = 128.0;
 /// Readers may overfill a window by this much. The short queue that they make at the supplier then
 /// shrinks the windows of other nodes, whose background work would otherwise take an equal share.
 const READERS_EXTRA_PAGES: usize = 24;
 /// An answer that takes this much longer than the quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(8);
-const QUICKEST_LASTS: Duration = Duration::from_secs(30);
-const TOLERATED_LAG: Duration = Duration::from_millis(60);
+pub(super) const QUICKEST_LASTS: Duration = Duration::from_secs(30);
+pub(super) const TOLERATED_LAG: Duration = Duration::from_millis(60);
 const LAG_LASTS: Duration = Duration::from_millis(300);
 /// Even when nothing suffers visibly, background work takes no more of one supplier than this.
 const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
 /// For the whole disk. One find has each of its copies read 32 MiB of log or more.
 const LOG_SWEEP_BYTES_A_SECOND: u64 = 64 << 20;
 /// Work that was turned away keeps less urgent work out until it has had a tick to come back.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
+pub(super) const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RepairSettings {
@@ -91,8 +89,6 @@ pub(crate) enum Urgency {
     FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
-    /// Background work of a copy that is being seeded.
-    Seed,
     Background,
 }
 
@@ -108,6 +104,7 @@ struct State {
     windows: BTreeMap<Supplier, Window>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
+    seed_windows: [SeedWindow; 2],
     scrubbing: ScrubQueue,
     log_sweeping: ScrubQueue,
     hedging: HedgeBudget,
@@ -198,6 +195,10 @@ impl Pacer {
             pages,
             at: now,
         })
+    }
+
+    pub(super) fn seed_window(&self, work: SeedWork) -> SeedWindow {
+        self.0.lock().seed_windows[work as usize].clone()
     }
 
     pub(crate) fn note_lag(&self, database: DatabaseId, lag: Duration, now: Duration) {
@@ -299,7 +300,6 @@ impl Window {
         let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
         let limit = match urgency <= Urgency::Reader {
             true => size + READERS_EXTRA_PAGES,
-            false if urgency == Urgency::Seed => size.max(MIN_SEED_WINDOW_PAGES),
             false => size,
         };
         let free = limit.saturating_sub(self.in_flight);
@@ -311,7 +311,7 @@ impl Window {
         if self.turned_away.is_some_and(|(other, _)| other < urgency) {
             return None;
         }
-        if urgency >= Urgency::Seed && now + crate::TICK < self.spent_until {
+        if urgency == Urgency::Background && now + crate::TICK < self.spent_until {
             return None;
         }
         // Small leftovers of the window would only make for many small requests.
@@ -320,7 +320,7 @@ impl Window {
             return None;
         }
         let pages = wanted.min(free);
-        if urgency >= Urgency::Seed {
+        if urgency == Urgency::Background {
             let takes = Duration::from_secs_f64(pages as f64 / BACKGROUND_PAGES_A_SECOND);
             self.spent_until = self.spent_until.max(now) + takes;
         }

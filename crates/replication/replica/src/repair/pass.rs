@@ -5,7 +5,9 @@ use std::time::Duration;
 use candor_store::{PageId, ReadId};
 use roaring::RoaringBitmap;
 
+use super::bulk_seed::rank;
 use super::pacer::{Grant, Supplier, Urgency};
+use super::seed_window::{SeedGrant, SeedWork};
 use crate::context::Context;
 
 /// The most pages in one read.
@@ -20,6 +22,14 @@ pub(super) enum Pace {
     Steady,
     /// The same, in reads as long as one write of the log, so that it keeps pace on a slow disk.
     Hurried,
+    /// In reads as long, as the node's window for seeds allows.
+    Seed,
+}
+
+enum Permit {
+    Unpaced,
+    Background(Grant),
+    Seed(SeedGrant),
 }
 
 #[derive(Default)]
@@ -27,7 +37,7 @@ pub(super) struct PageSetReader {
     unread: RoaringBitmap,
     /// Pages that were being read or written when their turn came.
     busy: RoaringBitmap,
-    reading: Option<(ReadId, Option<Grant>)>,
+    reading: Option<(ReadId, Permit)>,
     last_read: Duration,
 }
 
@@ -46,8 +56,10 @@ impl PageSetReader {
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
-        if let Some((_, Some(grant))) = self.reading.take_if(|(ours, _)| *ours == id) {
-            grant.finish(cx.now, Duration::ZERO);
+        match self.reading.take_if(|(ours, _)| *ours == id) {
+            Some((_, Permit::Background(grant))) => grant.finish(cx.now, Duration::ZERO),
+            Some((_, Permit::Seed(grant))) => grant.finish(cx.now, cx.pacer.lag(cx.now)),
+            Some((_, Permit::Unpaced)) | None => {}
         }
     }
 
@@ -62,12 +74,20 @@ impl PageSetReader {
             return;
         }
         let (count, grant) = match pace {
-            Pace::Steady => (READ_PAGES, None),
-            Pace::Hurried => (4 * READ_PAGES, None),
+            Pace::Steady => (READ_PAGES, Permit::Unpaced),
+            Pace::Hurried => (4 * READ_PAGES, Permit::Unpaced),
+            Pace::Seed => {
+                let window = cx.pacer.seed_window(SeedWork::ReadBack);
+                let rank = rank(cx, cx.store.unconfirmed().len());
+                match window.grant(rank, 4 * READ_PAGES, cx.now) {
+                    Some(grant) => (4 * READ_PAGES, Permit::Seed(grant)),
+                    None => return,
+                }
+            }
             Pace::Background => {
                 let wanted = READ_PAGES.min(self.unread.len() as usize);
                 match (cx.pacer).grant(Supplier::Disk, Urgency::Background, wanted, cx.now) {
-                    Some(grant) => (grant.pages, Some(grant)),
+                    Some(grant) => (grant.pages, Permit::Background(grant)),
                     None => return,
                 }
             }

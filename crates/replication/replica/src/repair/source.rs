@@ -26,6 +26,7 @@ struct Request {
     through: Position,
     epochs: Vec<EpochId>,
     arrived: Duration,
+    has_begun: bool,
     is_reading: bool,
 }
 
@@ -65,6 +66,7 @@ impl Source {
             through,
             epochs,
             arrived: cx.now,
+            has_begun: false,
             is_reading: false,
         };
         self.requests.insert(cx.new_job(), request);
@@ -108,6 +110,9 @@ impl Source {
                 || (is_unlinked && waited < LINK_UP_TIMEOUT)
             {
                 continue;
+            }
+            if !std::mem::replace(&mut request.has_begun, true) {
+                cx.store.load_past_cache(&request.pages);
             }
             match cx.store.read_images(job, &request.pages) {
                 Err(Interrupt::Wait) => request.is_reading = true,

@@ -16,6 +16,8 @@ pub(crate) enum Purpose {
     /// The page's backlog is to be written, and needs the image to apply to.
     Flush,
     Check,
+    /// For another copy. A job takes the page, and the cache does not.
+    Supply,
     Inspect(ReadId),
 }
 
@@ -33,7 +35,11 @@ impl Pager {
         self.loading.contains(&page)
             || self.writing.contains_key(&page)
             || self.states.awaits_sync(page)
-            || (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
+            || self.has_unwritten_patch(page)
+    }
+
+    pub fn has_unwritten_patch(&self, page: PageId) -> bool {
+        (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
     }
 
     /// Starts reading the `pages`, which are in rising order. Those being written are left out,
@@ -48,6 +54,13 @@ impl Pager {
             requests += 1;
         }
         requests
+    }
+
+    pub fn load_past_cache(&mut self, pages: &[PageId], out: &mut Outbox) {
+        let mut pages = pages.to_vec();
+        pages.retain(|&page| self.damage(page).is_none() && self.assemble(page).is_none());
+        pages.sort_unstable();
+        self.load(&pages, Purpose::Supply, out);
     }
 
     fn read(&self, first: PageId, count: u32, purpose: Purpose, out: &mut Outbox) {

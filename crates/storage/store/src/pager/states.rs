@@ -68,6 +68,10 @@ impl PageStates {
         }
     }
 
+    pub fn is_cut_off(&self, page: PageId) -> bool {
+        self.cut_off.contains(page.0)
+    }
+
     pub fn unconfirmed(&self) -> &RoaringBitmap {
         &self.unconfirmed
     }

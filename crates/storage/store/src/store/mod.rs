@@ -75,6 +75,7 @@ pub struct Store {
     segments: Segments,
     borrowed: borrowed::Borrowed,
     bookmark: PageId,
+    page_file_bytes_at_start: u64,
     /// The pages that each inspection has yet to get from the disk.
     inspections: BTreeMap<ReadId, usize>,
     /// Records to write back into the ring, once its writer is free.
@@ -126,6 +127,7 @@ impl Store {
             segments: recovered.segments,
             borrowed: Default::default(),
             bookmark: recovered.root.bookmark,
+            page_file_bytes_at_start: recovered.page_file_bytes,
             inspections: BTreeMap::new(),
             mend: None,
             unmended: None,

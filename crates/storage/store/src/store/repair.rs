@@ -115,6 +115,23 @@ impl Store {
         self.pager.patch(page, image, &mut self.out)
     }
 
+    pub fn has_unwritten_patch(&self, page: PageId) -> bool {
+        self.pager.has_unwritten_patch(page)
+    }
+
+    /// False for a seed's page beyond the end of the file that the start found. Reading it would
+    /// show nothing: neither the page, nor a later version, nor a fault of the disk.
+    pub fn may_be_on_disk(&self, page: PageId) -> bool {
+        page.offset() < self.page_file_bytes_at_start || self.pager.states.is_cut_off(page)
+    }
+
+    /// Call it before [`Store::read_images`], so that the pages do not push mail out of the cache.
+    pub fn load_past_cache(&mut self, pages: &[PageId]) {
+        if self.has_pages() {
+            self.pager.load_past_cache(pages, &mut self.out);
+        }
+    }
+
     /// What to ask of a copy that was set aside.
     pub fn want(&self, pages: &[PageId]) -> WantedPages {
         WantedPages {

@@ -13,6 +13,7 @@ use scrub::Scrub;
 use spare::SparePass;
 use sweep::Sweep;
 
+use super::BulkSeed;
 use super::log_patrol::LogPatrol;
 use super::pass::{Pace, PageSetReader, READ_PAGES};
 use super::retention::Retention;
@@ -76,9 +77,15 @@ impl Patrol {
         self.scrub.patrol(cx);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, log: &mut LogPatrol, retention: &mut Retention) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        log: &mut LogPatrol,
+        retention: &mut Retention,
+        seed: &BulkSeed,
+    ) {
         self.batch.advance(cx, retention);
-        self.repairs.advance(cx);
+        self.repairs.advance(cx, seed);
         self.sweep.advance(cx, log);
         self.scrub.advance(cx, log);
         self.spare.advance(cx);

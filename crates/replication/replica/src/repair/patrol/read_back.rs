@@ -6,6 +6,7 @@ use candor_store::{PageId, Position, ReadId};
 use roaring::RoaringBitmap;
 
 use crate::context::Context;
+use crate::repair::BulkSeed;
 use crate::repair::pass::{Pace, PageSetReader};
 use crate::repair::retention::Retention;
 
@@ -92,13 +93,17 @@ impl RepairReadBack {
         self.pass.inspected(cx, id);
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context, seed: &BulkSeed) {
+        // A copy that a move brings in reads every page as soon as it has all. Once is enough.
+        let is_left_to_move =
+            cx.is_verifying() || (seed.is_streaming() && cx.is_being_brought_in());
         let (store, now) = (&cx.store, (cx.now, cx.store.applied().position));
         let is_due = cx.since(self.since.0) >= REPAIR_READ_BACK_DELAY
             || now.1 - self.since.1 >= store.config().log_bytes / 2;
         if store.unconfirmed().is_empty() {
             (self.waiting, self.since) = (RoaringBitmap::new(), now);
         } else if self.pass.is_done()
+            && !is_left_to_move
             && (is_due || (self.waiting.is_empty() && store.pending().is_empty()))
         {
             let repaired = store.unconfirmed() - store.pending();
@@ -106,6 +111,10 @@ impl RepairReadBack {
             self.pass.add(&due);
             (self.waiting, self.since) = (repaired - due, now);
         }
-        self.pass.advance(cx, Pace::Background);
+        let pace = match seed.has_unconfirmed() {
+            true => Pace::Seed,
+            false => Pace::Background,
+        };
+        self.pass.advance(cx, pace);
     }
 }

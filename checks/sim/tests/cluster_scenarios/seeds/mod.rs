@@ -1,5 +1,7 @@
 //! A leader that lacks pages seeds the copies whose logs are all that is left of them.
 
+mod bulk;
+
 use std::time::Duration;
 
 use candor_disk::FileKind;
