@@ -49,6 +49,7 @@ pub struct CopyStatus {
     pub state: String,
     pub lag_ms: u64,
     pub pages_pending: u64,
+    pub pages_unconfirmed: u64,
     pub pages_repaired: u64,
     pub from_patches: u64,
     pub from_newer_patches: u64,

@@ -9,6 +9,7 @@ mod forgery;
 mod format;
 mod garbage;
 mod harness;
+mod large_maps;
 mod log_damage;
 mod lost_writes;
 mod mending;
