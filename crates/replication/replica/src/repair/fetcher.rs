@@ -301,9 +301,10 @@ impl Fetcher {
         // A page that is only probably out of date may be right on this disk after all.
         let is_unread = cx.store.damage(first).is_none();
         pages.retain(|&page| cx.store.damage(page).is_none() == is_unread);
+        let urgency = super::background_urgency(cx);
         let went_on = match is_unread {
-            true => self.send(cx, Supplier::Disk, pages, Urgency::Background),
-            false => self.ask(cx, pages, Urgency::Background),
+            true => self.send(cx, Supplier::Disk, pages, urgency),
+            false => self.ask(cx, pages, urgency),
         };
         // Its own answers wake it sooner. Polling the pacer at every event would be a waste.
         if !went_on && self.requests.is_empty() {
@@ -376,7 +377,7 @@ impl Fetcher {
                 return true;
             }
             // The log's window being full is no reason to load a peer.
-            if is_a_choice && (place, supplier, urgency) == (0, Supplier::Log, Urgency::Background)
+            if is_a_choice && (place, supplier) == (0, Supplier::Log) && urgency > Urgency::LogReuse
             {
                 return false;
             }

@@ -43,6 +43,7 @@ use hedge::Hedges;
 pub(crate) use lending::Lending;
 pub use lies::LyingSpell;
 use log_patrol::LogPatrol;
+use pacer::Urgency;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;
 use retention::Retention;
@@ -64,6 +65,13 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
         pages: pages.to_vec(),
         epochs: cx.store.epoch_ids_for(pages),
         through: positions.max().unwrap_or_default() + 1,
+    }
+}
+
+fn background_urgency(cx: &Context) -> Urgency {
+    match cx.sound_through == Position(0) && !cx.store.is_complete() {
+        true => Urgency::Unprotected,
+        false => Urgency::Background,
     }
 }
 

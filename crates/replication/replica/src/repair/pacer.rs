@@ -89,6 +89,8 @@ pub(crate) enum Urgency {
     FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
+    /// Background work of a copy that lacks pages, while another is unsound too. It has no fixed rate.
+    Unprotected,
     Background,
 }
 

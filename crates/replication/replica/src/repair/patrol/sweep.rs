@@ -11,8 +11,9 @@ use candor_store::{PageFault, PageId, Position, ReadId};
 
 use super::READ_PAGES;
 use crate::context::Context;
+use crate::repair::background_urgency;
 use crate::repair::log_patrol::LogPatrol;
-use crate::repair::pacer::{Grant, Supplier, Urgency};
+use crate::repair::pacer::{Grant, Supplier};
 
 const STRETCH_BYTES: u64 = 16 << 20;
 /// A disk that lies all the time must not be swept all the time.
@@ -106,10 +107,12 @@ impl Sweep {
         if self.next.is_empty() || cx.cases.len() as u64 > MAX_PENDING_PAGES {
             return;
         }
-        if let Some(grant) =
-            cx.pacer
-                .grant(Supplier::Disk, Urgency::Background, self.next.len(), cx.now)
-        {
+        if let Some(grant) = cx.pacer.grant(
+            Supplier::Disk,
+            background_urgency(cx),
+            self.next.len(),
+            cx.now,
+        ) {
             let id = ReadId(cx.next_id());
             cx.store
                 .inspect(id, self.next.drain(..grant.pages).collect());
