@@ -235,7 +235,11 @@ impl Replica {
             }
             Event::Missing(_) => {}
             Event::Repaired(page) => self.repair.page_repaired(cx, page),
-            Event::Inspected(id) => self.repair.inspected(cx, id),
+            Event::Inspected(id) => {
+                self.repair.fetcher.inspected(cx, id);
+                self.repair.patrol.inspected(cx, id);
+                self.repair.retention.inspected(cx, id);
+            }
             Event::Segment(outcome) => {
                 let repair = &mut self.repair;
                 (repair.retention).segment_done(cx, &mut repair.log_patrol, outcome);

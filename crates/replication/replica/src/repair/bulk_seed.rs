@@ -23,7 +23,6 @@ const PEER_REST: Duration = Duration::from_secs(2);
 enum Stage {
     /// The disk may have these pages, or the last trace of a lost tail (I1).
     Reading,
-    Read,
     Asked(NodeId, Duration),
     /// With the peer's lag.
     Writing(Duration),
@@ -89,12 +88,6 @@ impl BulkSeed {
         (self.runs.values()).any(|run| run.pages.binary_search(&page).is_ok())
     }
 
-    pub fn inspected(&mut self, id: ReadId) {
-        if let Some(run) = self.runs.get_mut(&id.0) {
-            run.stage = Stage::Read;
-        }
-    }
-
     /// Returns the images, unless they answer one of these runs.
     pub fn answered(
         &mut self,
@@ -156,7 +149,7 @@ impl BulkSeed {
 
     fn end_runs(&mut self, cx: &Context) {
         let has_ended = |_: &u64, run: &mut Run| match run.stage {
-            Stage::Reading | Stage::Read => false,
+            Stage::Reading => false,
             Stage::Asked(peer, at) => cx.since(at) > PEER_ANSWER_TIMEOUT || !cx.up.contains(&peer),
             Stage::Writing(_) => !run.pages.iter().any(|&it| cx.store.has_unwritten_patch(it)),
         };
@@ -189,12 +182,8 @@ impl BulkSeed {
             |&page: &PageId| cx.store.may_be_on_disk(page) && cx.store.damage(page).is_none();
         let unread = Vec::from_iter(pages.iter().copied().filter(is_unread));
         let id = cx.next_id();
-        let stage = if unread.is_empty() {
-            Stage::Read
-        } else {
-            Stage::Reading
-        };
-        if stage == Stage::Reading {
+        let stage = Stage::Reading;
+        if !unread.is_empty() {
             cx.store.inspect(ReadId(id), unread);
         }
         self.runs.insert(
@@ -210,7 +199,9 @@ impl BulkSeed {
 
     /// The peer with the fewest runs gets the next, so a faster one gets more.
     fn ask(&mut self, cx: &mut Context, sources: &[NodeId]) {
-        let read = self.runs.extract_if(.., |_, run| run.stage == Stage::Read);
+        let read = self.runs.extract_if(.., |&id, run| {
+            run.stage == Stage::Reading && !cx.store.is_inspecting(ReadId(id))
+        });
         for (id, mut run) in Vec::from_iter(read) {
             let store = &cx.store;
             run.pages.retain(|&page| {

@@ -141,13 +141,6 @@ impl Repair {
         }
     }
 
-    pub fn inspected(&mut self, cx: &Context, id: ReadId) {
-        self.seed.inspected(id);
-        self.fetcher.inspected(cx, id);
-        self.patrol.inspected(cx, id);
-        self.retention.inspected(cx, id);
-    }
-
     pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
         if let Some(images) = self.source.rebuilt(cx, &self.fetcher, id, images) {
             self.fetcher.rebuilt(cx, id, images);

@@ -72,6 +72,10 @@ impl Store {
         busy
     }
 
+    pub fn is_inspecting(&self, id: ReadId) -> bool {
+        self.inspections.contains_key(&id)
+    }
+
     pub(super) fn inspected(&mut self, id: ReadId, pages: usize) {
         let left = self
             .inspections
