@@ -1,7 +1,7 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
 //! - [`load`] and [`mixes`] work against any mail server.
-//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`], [`pressure`], [`sick_server`] and [`storm`] are about Candor.
+//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`], [`pressure`], [`refill`], [`sick_server`] and [`storm`] are about Candor.
 
 pub mod admin;
 pub mod bottleneck;
@@ -12,6 +12,7 @@ pub mod load;
 pub mod logins;
 pub mod mixes;
 pub mod pressure;
+pub mod refill;
 pub mod scale;
 pub mod sick_server;
 pub mod storm;

@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{folders, idle, logins, mixes, scale, sick_server, storm, wide};
+use candor_bench::{folders, idle, logins, mixes, refill, scale, sick_server, storm, wide};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,6 +19,8 @@ enum Command {
     Fleet(sick_server::Options),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
+    /// Bring a node back with an empty disk under load, and time the mail and the refill
+    Refill(refill::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
     Folders(folders::Options),
     /// Time every command, in small and large accounts, beside another server, and compare the answers
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Peak(options) => mixes::peak::run(options).await,
             Command::Fleet(options) => sick_server::run(options).await,
             Command::Scale(options) => scale::run(options).await,
+            Command::Refill(options) => refill::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Wide(options) => wide::run(options).await,
