@@ -17,7 +17,9 @@ use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 
 use super::attempts::Attempts;
 use super::pacer::{Grant, Supplier, Urgency};
-use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure, fetch_pages};
+use super::{
+    BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure, fetch_pages, paced_as,
+};
 use crate::NodeId;
 use crate::context::Context;
 
@@ -301,10 +303,9 @@ impl Fetcher {
         // A page that is only probably out of date may be right on this disk after all.
         let is_unread = cx.store.damage(first).is_none();
         pages.retain(|&page| cx.store.damage(page).is_none() == is_unread);
-        let urgency = super::background_urgency(cx);
         let went_on = match is_unread {
-            true => self.send(cx, Supplier::Disk, pages, urgency),
-            false => self.ask(cx, pages, urgency),
+            true => self.send(cx, Supplier::Disk, pages, Urgency::Background),
+            false => self.ask(cx, pages, Urgency::Background),
         };
         // Its own answers wake it sooner. Polling the pacer at every event would be a waste.
         if !went_on && self.requests.is_empty() {
@@ -377,7 +378,7 @@ impl Fetcher {
                 return true;
             }
             // The log's window being full is no reason to load a peer.
-            if is_a_choice && (place, supplier) == (0, Supplier::Log) && urgency > Urgency::LogReuse
+            if is_a_choice && (place, supplier, urgency) == (0, Supplier::Log, Urgency::Background)
             {
                 return false;
             }
@@ -401,9 +402,8 @@ impl Fetcher {
         if pages.is_empty() || self.requests.len() >= limit {
             return false;
         }
-        let Some(grant) = cx
-            .pacer
-            .grant(supplier, urgency, pages.len().min(BATCH_PAGES), cx.now)
+        let (paced_as, wanted) = (paced_as(cx, supplier, urgency), pages.len());
+        let Some(grant) = (cx.pacer).grant(supplier, paced_as, wanted.min(BATCH_PAGES), cx.now)
         else {
             return false;
         };

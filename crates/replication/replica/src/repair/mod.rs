@@ -43,8 +43,8 @@ use hedge::Hedges;
 pub(crate) use lending::Lending;
 pub use lies::LyingSpell;
 use log_patrol::LogPatrol;
-use pacer::Urgency;
 pub use pacer::{Pacer, RepairSettings};
+use pacer::{Supplier, Urgency};
 use patrol::Patrol;
 use retention::Retention;
 use source::Source;
@@ -68,10 +68,16 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
     }
 }
 
-fn background_urgency(cx: &Context) -> Urgency {
-    match cx.sound_through == Position(0) && !cx.store.is_complete() {
+/// Background work hurries on a seeded copy, and on one that lacks pages while another is unsound too.
+/// That one does not hurry its peers, since the last sound copy carries the mail.
+fn paced_as(cx: &Context, supplier: Supplier, urgency: Urgency) -> Urgency {
+    let is_second_unsound = cx.sound_through == Position(0) && !cx.store.is_complete();
+    let is_local = matches!(supplier, Supplier::Disk | Supplier::Log);
+    match urgency == Urgency::Background
+        && ((is_second_unsound && is_local) || cx.lacks_seeded_pages())
+    {
         true => Urgency::Unprotected,
-        false => Urgency::Background,
+        false => urgency,
     }
 }
 

@@ -21,6 +21,9 @@ use super::seed_window::{SeedWindow, SeedWork};
 use crate::{Health, NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
+/// A busy disk is always late, so its windows stay at their least. A rebuild then reads a whole record
+/// for a few of its pages, and repair would crawl while it adds to the load.
+const MIN_UNPROTECTED_WINDOW_PAGES: usize = 128;
 const MAX_WINDOW_PAGES: f64 = 128.0;
 /// Readers may overfill a window by this much. The short queue that they make at the supplier then
 /// shrinks the windows of other nodes, whose background work would otherwise take an equal share.
@@ -89,7 +92,7 @@ pub(crate) enum Urgency {
     FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
-    /// Background work of a copy that lacks pages, while another is unsound too. It has no fixed rate.
+    /// Background work that the database's safety waits for. It has no fixed rate, and a wider window.
     Unprotected,
     Background,
 }
@@ -300,6 +303,10 @@ impl Pacer {
 impl Window {
     fn admit(&mut self, urgency: Urgency, wanted: usize, now: Duration) -> Option<usize> {
         let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
+        let size = match urgency {
+            Urgency::Unprotected => size.max(MIN_UNPROTECTED_WINDOW_PAGES),
+            _ => size,
+        };
         let limit = match urgency <= Urgency::Reader {
             true => size + READERS_EXTRA_PAGES,
             false => size,

@@ -11,9 +11,9 @@ use candor_store::{PageFault, PageId, Position, ReadId};
 
 use super::READ_PAGES;
 use crate::context::Context;
-use crate::repair::background_urgency;
 use crate::repair::log_patrol::LogPatrol;
-use crate::repair::pacer::{Grant, Supplier};
+use crate::repair::paced_as;
+use crate::repair::pacer::{Grant, Supplier, Urgency};
 
 const STRETCH_BYTES: u64 = 16 << 20;
 /// A disk that lies all the time must not be swept all the time.
@@ -107,12 +107,11 @@ impl Sweep {
         if self.next.is_empty() || cx.cases.len() as u64 > MAX_PENDING_PAGES {
             return;
         }
-        if let Some(grant) = cx.pacer.grant(
-            Supplier::Disk,
-            background_urgency(cx),
-            self.next.len(),
-            cx.now,
-        ) {
+        let urgency = paced_as(cx, Supplier::Disk, Urgency::Background);
+        if let Some(grant) = cx
+            .pacer
+            .grant(Supplier::Disk, urgency, self.next.len(), cx.now)
+        {
             let id = ReadId(cx.next_id());
             cx.store
                 .inspect(id, self.next.drain(..grant.pages).collect());
