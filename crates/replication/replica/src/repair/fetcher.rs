@@ -17,9 +17,8 @@ use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 
 use super::attempts::Attempts;
 use super::pacer::{Grant, Supplier, Urgency};
-use super::{
-    BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure, fetch_pages, paced_as,
-};
+use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure};
+use super::{fetch_pages, paced_as, prefers_log};
 use crate::NodeId;
 use crate::context::Context;
 
@@ -333,7 +332,6 @@ impl Fetcher {
             };
             suppliers.insert(place, Supplier::Log);
         }
-        let log_start = cx.store.log_start();
         let can_try = |attempts: &Attempts, cx: &Context, page, supplier| {
             let has_peer = || {
                 suppliers
@@ -341,8 +339,7 @@ impl Fetcher {
                     .any(|&it| it != Supplier::Log && attempts.may_try(page, it))
             };
             let suits_the_log = || {
-                let position = cx.store.version(page).position;
-                let is_last_resort = position < log_start || attempts.needs_long_walk(page);
+                let is_last_resort = !prefers_log(cx, page) || attempts.needs_long_walk(page);
                 cx.store.is_worth_a_rebuild(page) && !(is_last_resort && has_peer())
             };
             // Room in a well peer's window comes sooner than a suspect's answer.

@@ -68,13 +68,22 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
     }
 }
 
+fn is_second_unsound(cx: &Context) -> bool {
+    cx.sound_through == Position(0) && !cx.store.is_complete()
+}
+
+/// Whether a rebuild need not wait for the peers to fail. Segments come first only if those may well lack the page too.
+fn prefers_log(cx: &Context, page: PageId) -> bool {
+    cx.store.version(page).position >= cx.store.log_start()
+        || (is_second_unsound(cx) && cx.store.may_rebuild(page))
+}
+
 /// Background work hurries on a seeded copy, and on one that lacks pages while another is unsound too.
 /// That one does not hurry its peers, since the last sound copy carries the mail.
 fn paced_as(cx: &Context, supplier: Supplier, urgency: Urgency) -> Urgency {
-    let is_second_unsound = cx.sound_through == Position(0) && !cx.store.is_complete();
     let is_local = matches!(supplier, Supplier::Disk | Supplier::Log);
     match urgency == Urgency::Background
-        && ((is_second_unsound && is_local) || cx.lacks_seeded_pages())
+        && ((is_second_unsound(cx) && is_local) || cx.lacks_seeded_pages())
     {
         true => Urgency::Unprotected,
         false => urgency,
