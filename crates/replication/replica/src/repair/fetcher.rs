@@ -5,21 +5,19 @@
 
 mod archive;
 mod no_source;
+mod peers;
 mod set_aside;
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use candor_disk::Buffer;
-use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
+use candor_store::{PageId, Patched, ReadId};
 
 use super::attempts::Attempts;
 use super::pacer::{Grant, Supplier, Urgency};
-use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource, SourceFailure};
+use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource};
 use super::{fetch_pages, paced_as, prefers_log};
-use crate::NodeId;
 use crate::context::Context;
 
 /// The pacer usually allows far fewer.
@@ -51,6 +49,7 @@ pub(crate) struct Fetcher {
     cursor_rests_until: Duration,
     turn: usize,
     asked_a_peer: bool,
+    is_seeded: bool,
 }
 
 impl Fetcher {
@@ -97,66 +96,6 @@ impl Fetcher {
         }
     }
 
-    /// No images at all means that the peer could not look.
-    pub fn peer_answered(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        id: u64,
-        images: Vec<Option<Bytes>>,
-        lag: Duration,
-    ) {
-        let (supplier, mut images) = (Supplier::Peer(from), images.into_iter());
-        for page in self.take(cx, ReadId(id), supplier, lag) {
-            match images.next() {
-                _ if !cx.store.pending().contains(page.0) => {}
-                Some(Some(image)) => self.offer(cx, page, from, image),
-                Some(None) => {
-                    cx.cases.refuse(page, from, SourceFailure::Damaged);
-                    self.attempts.failed(page, supplier, true);
-                }
-                None => self.attempts.failed(page, supplier, false),
-            }
-        }
-    }
-
-    fn offer(&mut self, cx: &mut Context, page: PageId, from: NodeId, image: Bytes) {
-        let settings = cx.pacer.settings();
-        let claimed = claimed_version(&image).unwrap_or_default();
-        let (is_allowed, source) = match claimed.cmp(&cx.store.version(page)) {
-            Ordering::Equal => (settings.exact_patches, RepairSource::Patch(from)),
-            Ordering::Greater => (settings.newer_patches, RepairSource::NewerPatch(from)),
-            Ordering::Less => (settings.log_rebuilds, RepairSource::OlderPatch(from)),
-        };
-        match is_allowed.then(|| cx.store.patch(page, &image)) {
-            Some(Patched::Repaired) => cx.cases.credit(page, source),
-            Some(Patched::NotNeeded) => {}
-            Some(Patched::HeldBack) => {
-                cx.cases.credit(page, source);
-                self.attempts.rest(page, cx.now);
-            }
-            // There was no room to hold it back, or this copy's log has some way to go.
-            Some(Patched::Refused(Damage::Ahead { found })) => {
-                let is_of_a_fork = found.epoch < cx.store.applied().last.epoch;
-                (self.attempts).failed(page, Supplier::Peer(from), is_of_a_fork);
-            }
-            Some(Patched::Refused(damage)) => {
-                self.attempts.failed(page, Supplier::Peer(from), true);
-                if matches!(damage, Damage::Stale { .. }) {
-                    self.attempts.keep_older(page, image);
-                }
-                cx.cases.refuse(page, from, SourceFailure::Refused(damage));
-            }
-            None => {
-                self.attempts.failed(page, Supplier::Peer(from), true);
-                if claimed < cx.store.version(page) {
-                    let stale = Damage::Stale { found: claimed };
-                    cx.cases.refuse(page, from, SourceFailure::Refused(stale));
-                }
-            }
-        }
-    }
-
     pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
         let pages = self.take(cx, id, Supplier::Log, Duration::ZERO);
         for (page, image) in images {
@@ -191,6 +130,7 @@ impl Fetcher {
             self.attempts.forget_all();
             return false;
         }
+        self.is_seeded = seed.has_unconfirmed() && cx.lacks_seeded_pages();
         self.give_up_on_silent_peers(cx);
         // An index page, which may hold up a whole mailbox, must not wait behind long bodies.
         for longest in [SHORT_RUN_PAGES, BATCH_PAGES] {
@@ -399,7 +339,7 @@ impl Fetcher {
         if pages.is_empty() || self.requests.len() >= limit {
             return false;
         }
-        let (paced_as, wanted) = (paced_as(cx, supplier, urgency), pages.len());
+        let (paced_as, wanted) = (paced_as(cx, supplier, urgency, self.is_seeded), pages.len());
         let Some(grant) = (cx.pacer).grant(supplier, paced_as, wanted.min(BATCH_PAGES), cx.now)
         else {
             return false;

@@ -80,11 +80,9 @@ fn prefers_log(cx: &Context, page: PageId) -> bool {
 
 /// Background work hurries on a seeded copy, and on one that lacks pages while another is unsound too.
 /// That one does not hurry its peers, since the last sound copy carries the mail.
-fn paced_as(cx: &Context, supplier: Supplier, urgency: Urgency) -> Urgency {
+fn paced_as(cx: &Context, supplier: Supplier, urgency: Urgency, is_seeded: bool) -> Urgency {
     let is_local = matches!(supplier, Supplier::Disk | Supplier::Log);
-    match urgency == Urgency::Background
-        && ((is_second_unsound(cx) && is_local) || cx.lacks_seeded_pages())
-    {
+    match urgency == Urgency::Background && ((is_second_unsound(cx) && is_local) || is_seeded) {
         true => Urgency::Unprotected,
         false => urgency,
     }

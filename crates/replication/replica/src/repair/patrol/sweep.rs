@@ -107,7 +107,7 @@ impl Sweep {
         if self.next.is_empty() || cx.cases.len() as u64 > MAX_PENDING_PAGES {
             return;
         }
-        let urgency = paced_as(cx, Supplier::Disk, Urgency::Background);
+        let urgency = paced_as(cx, Supplier::Disk, Urgency::Background, false);
         if let Some(grant) = cx
             .pacer
             .grant(Supplier::Disk, urgency, self.next.len(), cx.now)
