@@ -9,11 +9,18 @@ from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
 
 
-class FleetRestore(ArchiveCase):
+class RestoreCase(ArchiveCase):
+    databases = 4
+
     def setUp(self):
         super().setUp()
-        self.start(databases=4, users=16).wait_healthy()
+        self.start(databases=self.databases, users=16).wait_healthy()
         self.deliver(self.users(), 2, 300_000)
+        self.flush()
+        if self.databases < 4:
+            result = self.cluster.command("database grow", "--to", 4, seconds=120)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.deliver(self.users())
         self.saved = self.all_mail()
         self.homes = [self.cluster.database_of(user) for user in self.users()]
         self.flush()
@@ -37,6 +44,23 @@ class FleetRestore(ArchiveCase):
         reads = dict(self.bucket.reads).items()
         return sum(count for name, count in reads if any(f"/db{it}/" in name for it in databases))
 
+
+class Grown(RestoreCase):
+    databases = 2
+
+    def test_added_databases_are_restored_and_outlast_the_plan(self):
+        self.start_nodes(self.fleet.nodes)
+        self.await_online({0, 1, 2, 3})
+        plans = [node.data / "restore.json" for node in self.fleet.nodes]
+        wait_until(lambda: not any(it.exists() for it in plans), "the plans to go")
+        self.fleet.stop()
+        self.start_nodes(self.fleet.nodes)
+        self.await_online({0, 1, 2, 3})
+        self.assertEqual(self.all_mail(self.fleet), self.saved)
+        self.assertEqual([self.fleet.database_of(user) for user in self.users()], self.homes)
+
+
+class FleetRestore(RestoreCase):
     def test_it_serves_what_is_whole_and_goes_on_through_slowdown_and_kills(self):
         self.bucket.refused = {"/db0/"}
         self.start_nodes(self.fleet.nodes)

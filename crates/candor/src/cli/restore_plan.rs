@@ -8,6 +8,8 @@ use candor_archive::{Bucket, History, UnixMs};
 use candor_config::{Cluster, RestorePlan, check_archive_url, read_archive_key};
 use candor_process::{files, say};
 
+use super::restored_growth;
+
 #[derive(clap::Args)]
 pub struct PlanOptions {
     /// Have the nodes restore this archive, which is only read: file:///folder or s3://bucket/prefix
@@ -48,6 +50,7 @@ impl PlanOptions {
         layout.validate()?;
         layout.bind_id();
         cluster.keys.cluster_id = layout.cluster_id;
+        let growth = restored_growth::plan(&history, &layout, at, self.accept_data_loss).await?;
         Ok(Some(RestorePlan {
             cluster: layout.cluster_id,
             url,
@@ -55,6 +58,8 @@ impl PlanOptions {
             history: old.name(),
             at_unix_ms: self.at,
             accept_data_loss: self.accept_data_loss,
+            added_databases: growth.members.added_databases,
+            left_empty: growth.empty,
         }))
     }
 }

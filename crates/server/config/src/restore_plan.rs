@@ -1,10 +1,13 @@
 //! The file in a new node's data folder that has it restore its copies from an archive.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use candor_archive::UnixMs;
+use candor_cluster::AddedDatabase;
+use candor_disk::DatabaseId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -20,6 +23,10 @@ pub struct RestorePlan {
     /// By default, the latest.
     pub at_unix_ms: Option<UnixMs>,
     pub accept_data_loss: bool,
+    /// Those that the archived cluster had grown by.
+    pub added_databases: Vec<AddedDatabase>,
+    /// Those of them that did not exist yet at that time.
+    pub left_empty: BTreeSet<DatabaseId>,
 }
 
 impl RestorePlan {

@@ -206,12 +206,19 @@ fn restore_source(config: &Config) -> anyhow::Result<Option<RestoreSource>> {
     let Some(plan) = RestorePlan::load(&config.data_dir, config.cluster.keys.cluster_id)? else {
         return Ok(None);
     };
+    let mut members = DataFolder::load_members(&config.data_dir);
+    if members.added_databases.len() < plan.added_databases.len() {
+        members.added_databases = plan.added_databases;
+        DataFolder::save_members(&config.data_dir, &members)
+            .with_context(|| format!("cannot write to {}", config.data_dir.display()))?;
+    }
     Ok(Some(RestoreSource {
         url: plan.url,
         key: read_archive_key(plan.key_file.as_deref())?,
         history: plan.history,
         at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
         accepts_loss: plan.accept_data_loss,
+        left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),
     }))
 }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_archive::{ArchiveError, Bucket, History, Key, Restored, UnixMs};
+use candor_archive::{ArchiveError, Bucket, History, Key, UnixMs};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::LIFT_STEP_SECONDS;
 use candor_replica::NodeId;
@@ -48,6 +48,7 @@ pub struct RestoreSource {
     pub history: String,
     pub at: UnixMs,
     pub accepts_loss: bool,
+    pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
     pub plan_file: PathBuf,
 }
@@ -185,23 +186,24 @@ impl Restoring {
     ) -> Result<(), Failure> {
         let (turn, host) = (self.turns.acquire().await, host.clone());
         let began = Instant::now();
-        let restored = self.blocking(move |it| it.write_copies(&host, id, &nodes));
-        let restored = restored.await?;
+        let written = self.blocking(move |it| it.write_copies(&host, id, &nodes));
+        let report = written.await?;
         drop(turn);
         let seconds = began.elapsed().as_secs_f32();
-        for line in restored.report() {
+        for line in report {
             tracing::info!(seconds, "database {id} is restored: {line}");
         }
         await_next_lift_step().await;
         Ok(())
     }
 
+    /// Returns the lines of a report.
     fn write_copies(
         &self,
         host: &Host,
         id: DatabaseId,
         nodes: &[NodeId],
-    ) -> Result<Restored, Failure> {
+    ) -> Result<Vec<String>, Failure> {
         let source = &self.source;
         let history = self.history.get_or_try_init(async || {
             let (bucket, key) = (Bucket::open_with_backoff(&source.url)?, source.key.clone());
@@ -215,9 +217,14 @@ impl Restoring {
         let archived = (host.0.storage_secret).identity_in(history.description().cluster_id, id);
         let config = lifecycle::store_config(host, id);
         let restore = history.restore(archived, source.at, source.accepts_loss, config, &disks);
-        let restored = self.runtime.block_on(restore)?;
+        let report = if source.left_empty.contains(&id) {
+            self.runtime.block_on(history.leave_empty(config, &disks))?;
+            vec!["it is empty, since it was added later".to_owned()]
+        } else {
+            self.runtime.block_on(restore)?.report()
+        };
         copies.iter().try_for_each(RemoteDisk::seal)?;
-        Ok(restored)
+        Ok(report)
     }
 
     fn note_finished(&self, id: DatabaseId) {
