@@ -19,7 +19,6 @@ pub const REPAIR_FINDS_AN_OWNER: &str = "a repair leaves one database serving th
 
 const DATABASES: usize = 3;
 const SLOT: Slot = Slot(0);
-const SLOTS: SlotRange = SlotRange::ALL;
 
 /// A rule to break, to show that the search can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +148,7 @@ impl Handovers {
             attempt,
             writes: 1,
         };
-        let (slots, seconds, writes) = (SLOTS, 1, 1);
+        let (slots, seconds, writes) = (SlotRange::ALL, 1, 1);
         let mut calls = vec![
             order(to, receive(from, attempt, handover, true)),
             order(
@@ -385,7 +384,7 @@ fn receive(
     replaces_accounts: bool,
 ) -> SlotOrder {
     SlotOrder::Receive {
-        slots: SLOTS,
+        slots: SlotRange::ALL,
         from: DatabaseId(from as u32),
         attempt,
         number: handover.number,
@@ -401,7 +400,7 @@ impl Model for Handovers {
         let database = |id: usize| {
             let create = SlotOrder::Create {
                 database: DatabaseId(id as u32),
-                own: (id == 0).then_some(SLOTS),
+                own: (id == 0).then_some(SlotRange::ALL),
                 is_settled: true,
             };
             let now = Tenure::default();

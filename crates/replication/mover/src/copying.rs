@@ -31,6 +31,8 @@ pub(crate) struct Copied {
     rows: BTreeMap<Bytes, RowVersion>,
     /// As of the last pass.
     head: Box<AccountHead>,
+    /// That pass found no change, so the rows belong together.
+    is_whole: bool,
 }
 
 impl Copied {
@@ -114,6 +116,11 @@ impl<'m, D: Databases> Copier<'m, D> {
             let Exported::Outline { head, rows, next } = found else {
                 return Err(MoveError::OddAnswer(self.source));
             };
+            // Only the source's own upkeep can have changed it, and the target does that again.
+            let is_known = from.is_empty()
+                && copied.is_whole
+                && head.unchanged_since.is_some()
+                && head.unchanged_since == copied.head.unchanged_since;
             if from.is_empty() {
                 copied.head = head;
             }
@@ -127,8 +134,9 @@ impl<'m, D: Databases> Copier<'m, D> {
             keys.extend(changed.map(|it| it.0));
             has_changed |= !keys.is_empty();
             self.copy_rows(address, copied, urgency, &keys).await?;
-            start = next;
+            start = next.filter(|_| has_changed || !is_known);
         }
+        copied.is_whole = !has_changed;
         Ok(has_changed)
     }
 

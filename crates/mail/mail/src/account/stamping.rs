@@ -5,22 +5,26 @@
 //! Raising the level starts one walk through the directory.
 
 use candor_store::WritePages;
-use candor_tree::Progress;
+use candor_tree::{KeyRange, Progress};
 
 use crate::account::directory;
-use crate::account::graveyard::TREE;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::level;
+use crate::request::receipts::TREE;
+use crate::schema::{level, records};
 
 const STAMPING_LEVEL: u64 = 3;
-/// In the graveyard, during the walk: the last address that it has passed, if any.
+/// Among the receipts, during the walk: the last address that it has passed, if any.
 const STAMPED_TO: &[u8] = &[17];
 const ACCOUNTS_PER_STEP: usize = 128;
 
 /// Before the database's level is raised to `level`.
 pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
-    if level >= STAMPING_LEVEL && !level::allows(pages, STAMPING_LEVEL)? {
+    if level >= STAMPING_LEVEL
+        && !level::allows(pages, STAMPING_LEVEL)?
+        && unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?
+            != Some(None)
+    {
         TREE.put(pages, STAMPED_TO, &[])?;
     }
     Ok(())

@@ -64,6 +64,8 @@ pub struct AccountHead {
     pub(crate) served_seconds: u64,
     pub(crate) may_lack_history: bool,
     pub has_long_change: bool,
+    /// While this is present and the same, no call has changed the account's tree.
+    pub unchanged_since: Option<super::CommitPoint>,
 }
 
 /// The folder ids and UIDVALIDITYs that a database's deleted accounts may have had.

@@ -20,8 +20,8 @@ use crate::handover::{export, table};
 use crate::job::Result;
 use crate::request::{self, receipts, replies};
 use crate::schema::Receipt;
+use crate::{Address, CommitPoint, Export, Exported, SlotOrder, SlotReport, SlotTable, Tenure};
 use crate::{Answer, Call, Change, HandoverStep, Operation, Query, Refusal, Reply, Request};
-use crate::{SlotOrder, SlotReport, SlotTable, Tenure};
 
 /// Whether the cluster has ever been given more databases. A node's copies share it. From then on,
 /// a database without a table of slots has lost it, or has been set back to before it had one.
@@ -132,7 +132,15 @@ impl Database {
             }
             (Verdict::Served, Operation::Query(Query::Export(wanted))) => {
                 let found = (self.replica).read(attempt.id, |it| export::query(it, wanted, now))?;
-                let found = found.finish(|page| self.replica.store().version(page));
+                let mut found = found.finish(|page| self.replica.store().version(page));
+                if let (Export::Outline { address, .. }, Exported::Outline { head, .. }) =
+                    (wanted, &mut found)
+                {
+                    // The pieces of an upload count as no change.
+                    head.unchanged_since = self
+                        .last_committed_change(address)
+                        .filter(|_| head.drafts.is_empty());
+                }
                 attempt.awaits_commit = false;
                 Ok(Reply::new(Answer::Exported(found), None))
             }
@@ -150,6 +158,18 @@ impl Database {
             (Verdict::Unsettled, _) => Err(Refusal::NotBegun),
         };
         Ok(Some(Stage::Answered(result.into())))
+    }
+
+    /// `None` while a change to the account's mailbox may be uncommitted.
+    fn last_committed_change(&self, address: &Address) -> Option<CommitPoint> {
+        let (committed, position) = (
+            self.commit_point(),
+            self.late_changes.last_change_of(address.key()),
+        );
+        (position <= committed.position).then_some(CommitPoint {
+            position,
+            ..committed
+        })
     }
 
     fn take_handover_step(&mut self, attempt: &Attempt) -> Result<Reply> {

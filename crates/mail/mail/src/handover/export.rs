@@ -20,6 +20,8 @@ use crate::{AccountHead, Address, Export, Exported, FolderId, MAX_COPIED_ROWS};
 use crate::{RowVersion, SlotRange, UsedIds};
 
 const MAX_SCANNED_KEYS: usize = 1024;
+/// In the first part of an outline. Most often its head shows that the rest is not needed.
+const FIRST_SCANNED_KEYS: usize = 16;
 /// One chunk more than this, with its rows, still fits in one transaction of the target.
 const MAX_SCANNED_BYTES: usize = 2 * CHUNK_BYTES;
 
@@ -142,11 +144,16 @@ fn outline(
     outside: &mut Vec<Vec<PageId>>,
 ) -> Result<Exported> {
     let (head, mut rows, mut next) = (head(pages, address, now)?.into(), Vec::new(), None);
+    let most = if from.is_empty() {
+        FIRST_SCANNED_KEYS
+    } else {
+        MAX_SCANNED_KEYS
+    };
     if let Some(tree) = tree_of(pages, address)? {
         let (mut cursor, mut scanned, mut bytes) = (tree.forward(KeyRange::new(from..)), 0, 0);
         while let Some(entry) = cursor.next(pages)? {
             let key = Bytes::copy_from_slice(entry.0);
-            if scanned == MAX_SCANNED_KEYS || bytes >= MAX_SCANNED_BYTES {
+            if scanned == most || bytes >= MAX_SCANNED_BYTES {
                 next = Some(key);
                 break;
             }

@@ -215,6 +215,7 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
+            stamping::begin(pages, now.cluster_level.unwrap_or(0))?;
             conversion::begin(pages, now.cluster_level.unwrap_or(0))?;
             level::enter(pages, now.cluster_level)?;
             let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {

@@ -22,6 +22,7 @@ pub(crate) struct Lone {
     pub unix_seconds: u64,
     pub served_seconds: u64,
     pub skips: u64,
+    pub cluster_level: Option<u64>,
     pub stride: Stride,
     calls: u64,
 }
@@ -40,6 +41,7 @@ impl Lone {
             unix_seconds: 1_700_000_000,
             served_seconds: 0,
             skips: 0,
+            cluster_level: None,
             stride: Stride::USUAL,
             calls: 0,
         };
@@ -66,7 +68,7 @@ impl Lone {
             timeline: self.store.timeline(),
             skips: self.skips,
             served_seconds: self.served_seconds,
-            cluster_level: None,
+            cluster_level: self.cluster_level,
         }
     }
 
