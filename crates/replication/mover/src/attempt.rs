@@ -9,9 +9,12 @@
 //! | 5 | | `Open` |
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
 
-use candor_mail::{Export, Exported, Handover, HandoverStep, Import};
+use candor_mail::{AttemptId, Export, Exported, Handover, HandoverStep, Import};
 use candor_mail::{MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, SlotRange, SlotReport};
+use futures_util::future::{Either, select};
 
 use crate::copying::{Accounts, Copier};
 use crate::mover::{Party, Result, Urgency};
@@ -20,8 +23,12 @@ use crate::{Databases, MoveError, Mover, SlotMove};
 
 /// They are all closed together. A slot that has more moves by itself.
 const ACCOUNTS_PER_HANDOVER: usize = 64;
-/// How long changes wait if the mover dies. Each is tried if the one before was too short.
-const CLOSURE_SECONDS: [u64; 3] = [3, 8, 60];
+/// How long changes wait if the mover dies. A living one keeps extending that, for a minute at most.
+const CLOSURE_SECONDS: u64 = 3;
+const EXTEND_CLOSURE_EVERY: Duration = Duration::from_millis(500);
+const MAX_EXTENSIONS: usize = 120;
+/// A failover of the source ends one.
+const MAX_CLOSURES: usize = 3;
 /// The first takes long, so that much has changed meanwhile.
 const PASSES_WHILE_OPEN: usize = 2;
 
@@ -78,7 +85,8 @@ impl<D: Databases> Mover<D> {
             copier.finish_long_change(address).await;
             return Err(MoveError::LongChange(source.id));
         }
-        self.adopt(copier, &accounts, None).await?;
+        self.while_closed(source, attempt, self.adopt(copier, &accounts, None))
+            .await?;
         let handover = Handover {
             number,
             owner: target.id,
@@ -105,14 +113,16 @@ impl<D: Databases> Mover<D> {
     ) -> Result<()> {
         let (slots, attempt) = (copier.slots, copier.attempt);
         let lapsed = Err(MoveError::Refused(source.id, Refusal::StaleHandover));
-        for seconds in CLOSURE_SECONDS {
+        let seconds = CLOSURE_SECONDS;
+        for _ in 0..MAX_CLOSURES {
             let close = SlotOrder::Close {
                 slots,
                 attempt,
                 seconds,
             };
             self.order(source, close).await?;
-            copier.catch_up(accounts, Urgency::Prompt).await?;
+            self.while_closed(source, attempt, copier.catch_up(accounts, Urgency::Prompt))
+                .await?;
             let stayed = self
                 .order(source, SlotOrder::StayClosed { attempt, seconds })
                 .await;
@@ -121,6 +131,28 @@ impl<D: Databases> Mover<D> {
             }
         }
         lapsed
+    }
+
+    async fn while_closed(
+        &self,
+        source: Party,
+        attempt: AttemptId,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let extending = async {
+            let seconds = CLOSURE_SECONDS;
+            for _ in 0..MAX_EXTENSIONS {
+                self.0.sleep(EXTEND_CLOSURE_EVERY).await;
+                // If it has ended, the next order finds that out.
+                _ = self
+                    .order(source, SlotOrder::StayClosed { attempt, seconds })
+                    .await;
+            }
+        };
+        match select(pin!(work), pin!(extending)).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(((), work)) => work.await,
+        }
     }
 
     /// Nobody serves the slots meanwhile, so nothing has to be closed.

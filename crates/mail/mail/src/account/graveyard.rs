@@ -8,6 +8,7 @@
 //! 8              the seconds that the database has been served, as `transfer::expiry` counts them
 //! 9, hour u64, address   (empty) an account with hidden mail that is due by then
 //! 16             the table of slots, once more: see `handover::table`
+//! 17             see `stamping`
 //! 21 and 22      see `outbox::schedule`
 //! 30             see `folder::conversion`
 //! ```

@@ -8,13 +8,13 @@ use candor_store::WritePages;
 use candor_tree::{KeyRange, Progress};
 
 use crate::account::directory;
+use crate::account::graveyard::TREE;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::request::receipts::TREE;
 use crate::schema::{level, records};
 
 const STAMPING_LEVEL: u64 = 3;
-/// Among the receipts, during the walk: the last address that it has passed, if any.
+/// In the graveyard, during the walk: the last address that it has passed, if any.
 const STAMPED_TO: &[u8] = &[17];
 const ACCOUNTS_PER_STEP: usize = 128;
 
@@ -24,6 +24,8 @@ pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
         && !level::allows(pages, STAMPING_LEVEL)?
         && unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?
             != Some(None)
+// No mail waits for a damaged page here.
+&& unless_damaged(records::first_key(pages, TREE, KeyRange::prefix(STAMPED_TO)))?.is_some()
     {
         TREE.put(pages, STAMPED_TO, &[])?;
     }

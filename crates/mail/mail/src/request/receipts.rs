@@ -11,7 +11,6 @@
 //! 6                                 the graveyard's highest FolderId, once more
 //! 7                                 the database's level: see `schema::level`
 //! 16                                the table of slots: see `handover::table`
-//! 17                                how far `stamping` has got
 //! ```
 
 use candor_replica::NodeId;
