@@ -18,7 +18,8 @@
 | Page by page | Branches and chunks hold page numbers |
 | **Key by key** | It needs only to know which keys are chunks. A key's version is a hash of its bytes and of its pages' versions, so no body is read twice. The bytes alone would not do: a rewritten script gets the pages that it has just freed |
 
-The last pass lists every key of the closed accounts, 1,024 a call. So a closure grows with the number of messages, not their size. Comparing the versions of leaves would avoid that, and was not tried.
+The last pass lists every key of the closed accounts, 1,024 a call. So a closure grows with the number of messages, not their size: with three accounts of 102,400 messages that
+all took mail, a 4 MiB cache and an overloaded machine, a delivery waited up to 2.1 s. An account that no call has changed since the pass before takes one call. Comparing the versions of leaves would avoid that, and was not tried.
 
 ## Receipts stay
 
@@ -41,7 +42,8 @@ The suite searches 0.55, 3.9 and 1.5 million states: (moves, repairs, forcings) 
 The deeper search has 16.4, 7.4 and 64.3 million, for (2, 3, 1), (1, 3, 2) and (2, 2, 2), and finds nothing.
 The model leaves out step 6, and a log whose end all disks forget without a forcing.
 
-The simulator found one fault: a slot that was copied again after a rival mover's interference skipped UIDs needlessly. A handover now records the target's count of skips.
+The simulator found two faults. In 4 of 1,000 seeds a rival mover replaced an inflow just after its release, and the first mover took its refused opening for
+someone else's success, so nobody served the slots. The first guess, closures that lasted too long, was wrong. A target now refuses a second inflow. And a slot that was copied again after a rival mover's interference skipped UIDs needlessly. A handover now records the target's count of skips.
 
 Real processes found two more, both in the server's wiring. No copy was told that the cluster had grown, so one that was forced back to before its table served
 moved accounts. And among five nodes no added database started, since no node saved a record that nobody had claimed yet.

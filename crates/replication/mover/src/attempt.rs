@@ -56,19 +56,38 @@ impl<D: Databases> Mover<D> {
         let mut outcome = Ok(());
         for slots in divide(wanted.slots, &counts) {
             let copier = Copier::new(self, source.id, target, slots);
+            self.end_inflow(target).await?;
             let moved = self.hand_over(&copier, source, wanted.number).await;
             if moved.is_err() {
-                // The release may have been made. After the first of these it no longer can be.
                 self.order(source, SlotOrder::Cancel(copier.attempt))
                     .await?;
-                self.open_if_released(target.id, &self.report(target.id).await?)
-                    .await?;
-                self.order(target, SlotOrder::Cancel(copier.attempt))
-                    .await?;
+                self.end_inflow(target).await?;
+                // A rival has ended the inflow in the moment of its release. Mail waits for this.
+                if !self.owns(source, slots).await? && !self.owns(target, slots).await? {
+                    self.repair().await?;
+                }
             }
             outcome = outcome.and(moved);
         }
         outcome
+    }
+
+    /// Whoever began it. It is opened if its source has released it, and else cancelled on both sides.
+    async fn end_inflow(&self, target: Party) -> Result<()> {
+        let Some(inflow) = self.report(target.id).await?.table.and_then(|it| it.inflow) else {
+            return Ok(());
+        };
+        let source = Party::new(inflow.from, &self.report(inflow.from).await?);
+        self.order(source, SlotOrder::Cancel(inflow.attempt))
+            .await?;
+        self.open_if_released(target.id, &self.report(target.id).await?)
+            .await?;
+        self.order(target, SlotOrder::Cancel(inflow.attempt)).await
+    }
+
+    async fn owns(&self, party: Party, slots: SlotRange) -> Result<bool> {
+        let table = self.report(party.id).await?.table;
+        Ok(table.is_some_and(|it| it.within(slots).all(|run| run.1.is_own())))
     }
 
     async fn hand_over(&self, copier: &Copier<'_, D>, source: Party, number: u64) -> Result<()> {
@@ -100,7 +119,11 @@ impl<D: Databases> Mover<D> {
         self.step(source, Urgency::Prompt, release).await?;
         match self.open(copier, handover).await {
             // The target's own node may have been quicker.
-            Err(MoveError::Refused(_, Refusal::StaleHandover)) => Ok(()),
+            Err(MoveError::Refused(_, Refusal::StaleHandover))
+                if self.owns(target, copier.slots).await? =>
+            {
+                Ok(())
+            }
             opened => opened,
         }
     }

@@ -40,7 +40,7 @@ impl Party {
         Self::new(id, &reports[id.0 as usize])
     }
 
-    fn new(
+    pub fn new(
         id: DatabaseId,
         &SlotReport {
             timeline, skips, ..

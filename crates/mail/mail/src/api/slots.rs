@@ -89,7 +89,7 @@ pub enum SlotOrder {
         own: Option<SlotRange>,
         is_settled: bool,
     },
-    /// At the target, for the handover with this `number`. It ends any other inflow.
+    /// At the target, for the handover with this `number`. Refused while it has an inflow, which may have been released.
     Receive {
         slots: SlotRange,
         from: DatabaseId,
@@ -273,6 +273,7 @@ impl SlotOrder {
         };
         match self {
             Self::Create { .. } => {}
+            Self::Receive { .. } if table.inflow.is_some() => return Err(StaleOrder),
             Self::Receive {
                 slots,
                 from,
