@@ -38,8 +38,8 @@ The first draft had one rule for repairs: the highest number wins. Each of these
 | The model, in 35 steps | Inflows were cancelled only while some database was unsettled. Another repair settled it in between | Cancel them before any repair |
 | The deeper search, in 32 steps | Both sides were forced. The source was settled and took mail, and a late order then told it of an opening that was never committed | An order for a database that was set back is refused once it is settled |
 
-The suite searches 0.55, 3.9 and 1.5 million states: (moves, repairs, forcings) of (3, 1, 0) with a failover, (2, 2, 1) and (1, 2, 2). Five broken rules are each caught.
-The deeper search has 16.4, 7.4 and 64.3 million, for (2, 3, 1), (1, 3, 2) and (2, 2, 2), and finds nothing.
+The suite searches 0.52, 3.9 and 1.5 million states: (moves, repairs, forcings) of (3, 1, 0) with a failover, (2, 2, 1) and (1, 2, 2). Five broken rules are each caught.
+The deeper search has 16.4, 7.4 and 64.3 million, for (2, 3, 1), (1, 3, 2) and (2, 2, 2), and found nothing. It ran before a target refused a second inflow.
 The model leaves out step 6, and a log whose end all disks forget without a forcing.
 
 The simulator found two faults. In 4 of 1,000 seeds a rival mover replaced an inflow just after its release, and the first mover took its refused opening for

@@ -33,6 +33,8 @@ No rule by id and epoch could help, but a record can. Raising a database to leve
 shows in the present timeline (`account/stamping.rs`). No value changes, and each later timeline lifts it like any other account's. That also covers a deletion that is undone.
 Tests: `a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added_at_level_1`, `an_account_of_level_1_whose_deletion_is_undone_is_above_the_one_that_followed_it`.
 
+At first the walk never began in a real cluster, where a database follows the cluster's level before the change that raises it runs. The test had no cluster level.
+
 Starting all new timelines above 3,489,660,928 would need no record. It was not built: the epochs that are left would last about 22 years.
 
 What remains is where the new timeline undoes the only record, or there never was one. The value is then different, so apps fetch again, but may be lower:

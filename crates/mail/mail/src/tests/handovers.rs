@@ -34,18 +34,21 @@ fn create_table(own: Option<SlotRange>) -> Change {
     })
 }
 
+fn receive() -> Change {
+    order(SlotOrder::Receive {
+        slots: SlotRange::ALL,
+        from: DatabaseId(1),
+        attempt: ATTEMPT,
+        number: 1,
+        replaces_accounts: true,
+    })
+}
+
 impl Lone {
     fn receiving() -> Self {
         let mut lone = Self::new(CACHE_BYTES);
         lone.must(BOB, create_table(None));
-        let receive = SlotOrder::Receive {
-            slots: SlotRange::ALL,
-            from: DatabaseId(1),
-            attempt: ATTEMPT,
-            number: 1,
-            replaces_accounts: true,
-        };
-        lone.must(BOB, order(receive));
+        lone.must(BOB, receive());
         lone
     }
 
@@ -258,4 +261,12 @@ fn an_account_leaves_its_summaries_behind() {
             .is_some()
     };
     assert_eq!([source, target].map(has_some), [true, false]);
+}
+
+#[test]
+fn a_target_refuses_a_second_inflow_until_the_first_is_cancelled() {
+    let mut target = Lone::receiving();
+    assert_eq!(target.change(BOB, receive()), Err(Refusal::StaleHandover));
+    target.must(BOB, order(SlotOrder::Cancel(ATTEMPT)));
+    target.must(BOB, receive());
 }
