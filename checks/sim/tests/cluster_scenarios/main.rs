@@ -2,6 +2,7 @@
 
 mod archive;
 mod clocks;
+mod converting;
 mod damage;
 mod diverged;
 mod failing_disks;

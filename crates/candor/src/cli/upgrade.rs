@@ -66,7 +66,13 @@ fn next_step(upgrade: &Upgrade) -> String {
         upgrade.databases_unknown.len(),
     );
     match (new.len(), old.iter().min_by_key(|node| node.up)) {
-        (0, _) if behind + unknown == 0 => "No upgrade is under way.".into(),
+        (0, _) if behind + unknown == 0 => match upgrade.databases_converting.len() {
+            0 => "No upgrade is under way.".into(),
+            left => format!(
+                "The mailboxes of {} are being converted. Mail flows meanwhile.",
+                count(left as u64, "database")
+            ),
+        },
         (0, _) => format!(
             "Databases below that level: {behind}. Not answering: {unknown}. Each follows with its \
              next change, or at `candor upgrade finish`."

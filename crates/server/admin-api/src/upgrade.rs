@@ -26,6 +26,8 @@ pub struct Upgrade {
     pub databases_behind: Vec<DatabaseId>,
     /// Those that did not answer.
     pub databases_unknown: Vec<DatabaseId>,
+    /// Those whose mailboxes are being converted in the background.
+    pub databases_converting: Vec<DatabaseId>,
 }
 
 pub(super) async fn show(State(admin): Shared) -> Json<Upgrade> {
@@ -78,9 +80,10 @@ fn refusal(nodes: &[NodeId], what: &str) -> ApiError {
 }
 
 async fn survey(admin: &Admin, level: u64) -> Upgrade {
-    let (status, answers) = tokio::join!(
+    let (status, answers, conversions) = tokio::join!(
         admin.status(),
-        ask_all(admin, Operation::Query(Query::Level))
+        ask_all(admin, Operation::Query(Query::Level)),
+        ask_all(admin, Operation::Query(Query::Converting))
     );
     let (mut databases_behind, mut databases_unknown) = (Vec::new(), Vec::new());
     for (id, answer) in answers {
@@ -89,7 +92,11 @@ async fn survey(admin: &Admin, level: u64) -> Upgrade {
             _ => databases_unknown.push(id),
         }
     }
+    let converting = conversions
+        .into_iter()
+        .filter(|(_, it)| *it == Some(Answer::Converting(true)));
     Upgrade {
+        databases_converting: converting.map(|(id, _)| id).collect(),
         level,
         nodes: status.nodes,
         databases_behind,

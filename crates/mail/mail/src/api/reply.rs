@@ -97,6 +97,7 @@ pub enum Answer {
         uids: UidSet,
         next: Option<Uid>,
     },
+    Converting(bool),
 }
 
 /// What has become of an account that existed at some time.

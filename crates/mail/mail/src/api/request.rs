@@ -150,6 +150,8 @@ pub enum Query {
         uids: UidSet,
         test: FlagTest,
     },
+    /// `Converting`: whether the database's mailboxes are being converted to its level.
+    Converting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

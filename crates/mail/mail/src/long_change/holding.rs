@@ -28,6 +28,7 @@ impl Change {
     fn source_folder(&self) -> Option<FolderId> {
         match self {
             Self::Store { folder, .. }
+            | Self::StoreEach { folder, .. }
             | Self::Copy { folder, .. }
             | Self::Expunge { folder, .. } => Some(*folder),
             _ => None,

@@ -96,6 +96,7 @@ pub(crate) fn query(
         }
         Query::Export(_) => return Err(Stop::invalid("only a running database exports")),
         Query::Level => Answer::Level(level::of(pages)?),
+        Query::Converting => Answer::Converting(conversion::under_way(pages)?.is_some()),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
             let Header {

@@ -97,6 +97,15 @@ impl Trio {
         });
     }
 
+    /// Before the first change. It holds until the copies restart.
+    pub fn set_level(&mut self, level: u64) {
+        let level = Arc::new(std::sync::atomic::AtomicU64::new(level));
+        let copies = std::mem::take(&mut self.copies).into_iter();
+        self.copies = copies
+            .map(|(node, copy)| (node, copy.with_cluster_level(level.clone())))
+            .collect();
+    }
+
     /// Leaves every page on the disks, and none in memory.
     pub fn restart(&mut self) {
         self.stop_all();

@@ -1,5 +1,5 @@
-//! What changes of a whole folder cost at each level, with no page in the cache. `--nocapture`
-//! prints the table, and `MESSAGES` sets the folder's size.
+//! What changes of a whole folder cost, with no page in the cache. `--nocapture`
+//! prints the table, `MESSAGES` sets the folder's size, and `LEVEL` the database's level.
 
 use std::time::Instant;
 
@@ -72,9 +72,14 @@ fn costs(level: u64, messages: u32) -> [Cost; 7] {
 }
 
 #[test]
-fn a_store_of_a_whole_folder_is_one_step() {
+fn a_store_of_a_whole_folder_is_one_step_and_other_steps_gather_their_misses() {
     let messages = std::env::var("MESSAGES").map_or(20_000, |it| it.parse().unwrap());
-    let [flag, ..] = costs(3, messages);
+    let level = std::env::var("LEVEL").map_or(LEVEL, |it| it.parse().unwrap());
+    let all = costs(level, messages);
+    for cost in &all[2..] {
+        assert!(cost.attempts <= 3 * cost.steps + 20, "{cost:?}");
+    }
+    let flag = &all[0];
     assert!(
         flag.steps <= u64::from(messages.div_ceil(60_000)),
         "{flag:?}"

@@ -291,6 +291,19 @@ impl View {
         }
     }
 
+    /// For a change that follows all that was known directly, and of which the client is to hear
+    /// nothing. If the rest of the news is only about that, it is not fetched.
+    pub fn skip_rest_of(&mut self, change: ModSeq) {
+        if self
+            .watch
+            .round
+            .take_if(|(end, _)| *end == change)
+            .is_some()
+        {
+            (self.watch.known.0, self.is_behind) = (change, false);
+        }
+    }
+
     pub fn tell_count(&mut self, out: &mut Output) {
         out.put("* ").number(self.count()).put(" EXISTS\r\n");
         self.recent.tell(out);

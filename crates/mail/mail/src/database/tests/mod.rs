@@ -1,4 +1,5 @@
 mod busy;
+mod converting;
 mod erasing;
 
 use std::time::Duration;

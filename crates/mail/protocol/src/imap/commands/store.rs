@@ -44,6 +44,13 @@ pub async fn store(
     // hiding behind ours, and then even a silent STORE has to give the flags.
     let is_alone = !was_behind && modseq.is_some_and(|ours| ours.0 == known.0 + 1);
     let can_hide = command.silent && (is_alone || command.edit == FlagEdit::Replace);
+    if let Some(ours) = modseq
+        && command.silent
+        && is_alone
+        && !selection.connection.out.enabled.condstore
+    {
+        selection.view.skip_rest_of(ours);
+    }
     // Each of these gets a response: from the news if it changed, or else by asking.
     let mut owed = match command.silent && !is_conditional {
         true => UidSet::new(),
