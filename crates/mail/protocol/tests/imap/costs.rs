@@ -118,3 +118,22 @@ fn a_session_takes_little_memory_of_its_own() {
         size_of_val(&session)
     );
 }
+
+#[tokio::test]
+async fn a_silent_store_of_many_fetches_no_news_of_its_own_and_misses_none_of_others() {
+    let (world, mut client) = World::with_messages(1).await;
+    for _ in 0..14 {
+        client.run("COPY 1:* INBOX").await;
+    }
+    let mut other = world.selected().await;
+    world.take_calls();
+    let alone = client.run(r"STORE 1:* +FLAGS.SILENT \Seen").await;
+    assert_eq!(
+        (alone.matches("FETCH").count(), world.take_calls().len()),
+        (0, 1)
+    );
+
+    other.run(r"STORE 16384 +FLAGS.SILENT \Flagged").await;
+    let later = client.run(r"STORE 1:16000 +FLAGS.SILENT \Draft").await;
+    assert!(later.contains("* 16384 FETCH"));
+}
