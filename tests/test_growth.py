@@ -9,7 +9,7 @@ import time
 
 from harness.archive import ArchiveCase, moment
 from harness.case import FaultCase
-from harness.cluster import CANDOR, PASSWORD, address
+from harness.cluster import CANDOR, PASSWORD, address, candor
 from harness.fleet import Fleet
 from harness.load import Load
 from harness.syncing.crowd import Crowd
@@ -92,6 +92,8 @@ class Commands(Growing):
         cluster.start()
         self.assertEqual(self.all_mail(), latest)
         cluster.stop()
+        verified = candor("archive", "verify", "--from", self.archive.url, "--key", self.key)
+        self.assertIn("database 4", verified.stdout, verified.stderr)
         restored = self.restore("earlier", "--at", earlier)
         self.assertEqual(self.all_mail(restored), before)
         restored.stop()

@@ -112,7 +112,7 @@ impl Command {
                 source,
             } => {
                 let history = source.open(&url, UnixMs::LATEST).await?;
-                for id in (0..history.description().databases).map(DatabaseId) {
+                for id in (0..history.database_count().await?).map(DatabaseId) {
                     let found = history.audit(id, archived_identity(&history, id)).await?;
                     let verification = Verification {
                         is_latest_whole: found.is_latest_whole,
