@@ -4,24 +4,41 @@ use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
 use candor_admin_api::status::{ClusterStatus, CopySummary, NodeStatus};
+use candor_host::{DiskReport, DiskState};
 use candor_replica::Fullness;
 
 use super::words::count;
 
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
-    let of_node = |node: &NodeStatus| {
-        let (node, read_path, disk) = (node.id, node.read_path, node.disk);
+    let of_disk = |node: &NodeStatus, one: Option<&DiskReport>| {
+        let disk = one.map_or(node.disk, |it| it.space);
+        let (node, read_path) = (node.id, node.read_path);
         let copies = status.databases.iter().flat_map(|it| &it.copies);
+        let copies = copies.filter(|copy| one.is_none_or(|it| copy.disk == Some(it.disk)));
         let copies: Vec<_> = copies.filter(|copy| copy.node == node).collect();
         let alarm = disk.filter(|disk| disk.fullness != Fullness::Normal);
         let mut sentences = Vec::from_iter(alarm.map(|disk| format!("ALARM: {disk}.")));
+        let unusual = one.filter(|it| it.state != DiskState::InUse || it.fault.is_some());
+        sentences.extend(unusual.map(|it| super::disk_orders::describe(node, it)));
         sentences.extend(self::sentences(&copies));
         let warning = read_path.and_then(|path| path.warning());
         sentences.extend(warning.map(|warning| format!("Note that {warning}.")));
+        let name = one.map_or("The disk".into(), |it| format!("Disk {}", it.disk));
         (!sentences.is_empty())
-            .then(|| format!("The disk of node {node}:\n  {}", sentences.join("\n  ")))
+            .then(|| format!("{name} of node {node}:\n  {}", sentences.join("\n  ")))
     };
-    status.nodes.iter().filter_map(of_node).collect()
+    let mut notes = Vec::new();
+    for node in &status.nodes {
+        if node.disks.is_empty() {
+            notes.extend(of_disk(node, None));
+        }
+        let used = node
+            .disks
+            .iter()
+            .filter(|it| it.state != DiskState::Retired);
+        notes.extend(used.filter_map(|it| of_disk(node, Some(it))));
+    }
+    notes
 }
 
 fn sentences(copies: &[&CopySummary]) -> Vec<String> {

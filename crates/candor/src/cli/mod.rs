@@ -6,6 +6,7 @@ mod certify;
 pub mod client;
 mod coordinator;
 mod database;
+mod disk_orders;
 mod disks;
 mod doubt;
 mod fault;
@@ -154,6 +155,13 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// List, add or retire the nodes' disks
+    Disk {
+        #[command(subcommand)]
+        command: disk_orders::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Manage accounts
     User {
         #[command(subcommand)]
@@ -212,6 +220,7 @@ impl Command {
             } => command.run().await,
             Self::Node { .. } => unreachable!("a node makes its own runtime"),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::Disk { command, target } => command.run(&target.client()?).await,
             Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
             Self::Upgrade { command, target } => upgrade::run(&target.client()?, command).await,
             Self::Rebalance(order) => order.rebalance().await,

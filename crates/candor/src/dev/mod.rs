@@ -52,6 +52,11 @@ pub struct Options {
     /// Fixed by the first run [default: 6]
     #[arg(long)]
     pub databases: Option<u32>,
+    /// Give each node this many disks, as `disk1` and so on in its data folder. Fixed by the first
+    /// run [default: the data folder itself]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(candor_host::MAX_DISKS)))]
+    pub disks: Option<u32>,
     /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one,
     /// then each node one for ManageSieve
     #[arg(long, value_name = "PORT", default_value_t = 11000)]

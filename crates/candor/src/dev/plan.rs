@@ -31,6 +31,8 @@ pub struct Plan {
     /// With `--tls`.
     pub authority: Option<PairFiles>,
     identity: Identity,
+    /// The folders to make for the disks of nodes that have never run.
+    new_disks: Vec<PathBuf>,
 }
 
 impl Plan {
@@ -117,9 +119,11 @@ impl Plan {
             archive: archive.clone(),
             cluster: given_to(node),
         });
+        let nodes: Vec<_> = nodes.collect();
         Ok(Self {
             dir: dir.to_owned(),
-            nodes: nodes.collect(),
+            new_disks: new_disks(&nodes, options.disks)?,
+            nodes,
             cluster,
             built_in_coordinator: built_in,
             authority: options.tls.then(|| certificates::authority_files(dir)),
@@ -151,6 +155,10 @@ impl Plan {
 
     pub fn write(&self) -> anyhow::Result<()> {
         self.identity.save(&self.dir)?;
+        for disk in &self.new_disks {
+            std::fs::create_dir_all(disk)
+                .with_context(|| format!("cannot make {}", disk.display()))?;
+        }
         let archive = self.nodes.iter().find_map(|it| it.archive.as_ref());
         if let Some(folder) = archive.and_then(|it| Bucket::folder_of(&it.url)) {
             // If this fails, the nodes say so, and take mail all the same.
@@ -172,6 +180,22 @@ impl Plan {
         }
         Ok(())
     }
+}
+
+fn new_disks(nodes: &[Config], count: Option<u32>) -> anyhow::Result<Vec<PathBuf>> {
+    let mut disks = Vec::new();
+    for Config { node, data_dir, .. } in nodes {
+        let disk = |number| data_dir.join(format!("disk{number}"));
+        let wanted = (1..=count.unwrap_or(0)).map(disk);
+        if !data_dir.join("owner").exists() {
+            disks.extend(wanted);
+        } else if count > Some(1) && !wanted.clone().any(|it| it.exists()) {
+            bail!(
+                "node {node} was made with one disk. Leave out --disks, and use `candor disk add`"
+            );
+        }
+    }
+    Ok(disks)
 }
 
 /// What the nodes' data folders remember of `candor node add` and `remove`.

@@ -59,6 +59,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         candor_store::PAGE_BYTES >> 10,
     ));
     let cluster = dev::Options {
+        disks: None,
         racks: None,
         fleet: Default::default(),
         dir: folder.path().to_owned(),

@@ -76,7 +76,7 @@ impl Context {
         if let Some((started, _)) = self.io_started.remove(&id) {
             let took = self.since(started);
             self.slowest_since_claim = self.slowest_since_claim.max(took);
-            self.health.note_request(took, self.now);
+            self.pacer.disk_gauges().note_request(took, self.now);
         }
         if let Some((_, write)) = self.log_write.take_if(|(of, _)| *of == id) {
             write.end(self.now);
@@ -102,7 +102,12 @@ impl Context {
         self.disk_lags() && {
             let short = self.io_started.values().find(|(_, is_short)| *is_short);
             let short_age = short.map_or(Duration::ZERO, |it| self.since(it.0));
-            hangs(&self.health, self.now, self.oldest_request(), short_age)
+            hangs(
+                &self.pacer.disk_gauges(),
+                self.now,
+                self.oldest_request(),
+                short_age,
+            )
         }
     }
 
@@ -111,7 +116,7 @@ impl Context {
     }
 
     pub fn disk_wait(&self) -> DiskWait {
-        DiskWait::of((self.health.pace(self.now).slowest).max(self.oldest_request()))
+        DiskWait::of((self.pacer.disk_gauges().pace(self.now).slowest).max(self.oldest_request()))
     }
 
     pub fn disk_is_far_slower_than(&self, other: DiskWait) -> bool {

@@ -65,6 +65,12 @@ pub enum ApiError {
     Misplaced(String),
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
+    #[error("node {node}, disk {disk}: {why}")]
+    Disk {
+        node: NodeId,
+        disk: candor_host::DiskNumber,
+        why: String,
+    },
     #[error("the upgrade cannot finish: {0}. Nothing was changed")]
     CannotFinishUpgrade(String),
     #[error("the cluster cannot grow: {0}. No database was added")]
@@ -111,6 +117,7 @@ impl IntoResponse for ApiError {
             | Self::CannotForce(_)
             | Self::CannotFinishUpgrade(_)
             | Self::CannotGrow(_)
+            | Self::Disk { .. }
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
                 StatusCode::SERVICE_UNAVAILABLE

@@ -5,6 +5,7 @@ pub mod archive;
 pub mod chores;
 mod connection;
 pub mod coordinator;
+mod disks;
 pub mod doubt;
 mod error;
 pub mod faults;
@@ -61,7 +62,7 @@ pub struct Admin {
     pub shutdown: Shutdown,
     pub passwords: Passwords,
     /// Only on a node that was started with faulty disks.
-    pub injector: Option<Arc<faults::Injector>>,
+    pub injectors: faults::Injectors,
     /// By protocol.
     pub connections: Vec<(&'static str, Connections)>,
     pub certificates: Certificates,
@@ -105,6 +106,7 @@ impl Admin {
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
             .route("/v1/nodes/{id}/moved", post(nodes::moved))
+            .route("/v1/nodes/{id}/disks/{disk}/{verb}", post(disks::order))
             .route("/v1/passwd-file", post(import::run))
             .route("/v1/quarantine", get(quarantine::show))
             .route("/v1/repair", get(repair::show).put(repair::change))

@@ -317,7 +317,7 @@ impl HostedCopy {
             host.0.redirect_waits.notify_one();
         }
         if open.database.replica().is_far_behind() {
-            host.0.disk.hurry(Backlog::Lag);
+            host.0.volumes.of(self.id).queue.hurry(Backlog::Lag);
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
@@ -340,7 +340,8 @@ impl HostedCopy {
         match action {
             Action::Io(id, request) => {
                 let (copy, to) = handles();
-                host.0.disk.submit(request, move |result| {
+                let volume = host.0.volumes.of(self.id);
+                volume.queue.submit(request, move |result| {
                     copy.post(to, Work::Result(generation, Input::Io(id, result)));
                 });
             }
@@ -365,7 +366,7 @@ impl HostedCopy {
             Action::AskForConfirmed(epoch) => {
                 host.gather_confirmed(self.clone(), generation, epoch)
             }
-            Action::SampleSpace => host.0.space_is_due.notify_one(),
+            Action::SampleSpace => host.0.volumes.of(self.id).space_is_due.notify_one(),
             Action::Incident(incident) => host.0.recorder.incident(incident),
             Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
         }

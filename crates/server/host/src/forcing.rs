@@ -1,6 +1,7 @@
 //! A node's part in a forced activation, and in setting a diverged copy aside.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
@@ -11,6 +12,7 @@ use crate::Host;
 use crate::copy::{HostedCopy, Work};
 use crate::peers::Asker;
 use crate::set_aside::SetAside;
+use crate::volume::Volume;
 use crate::wire::{Question, Response};
 
 /// Keeping evidence reads a whole page file. This only bounds the wait for a lost response.
@@ -48,8 +50,9 @@ impl Host {
     pub(crate) fn save_evidence(&self, database: DatabaseId, kept: Lsn, asker: Asker) {
         let host = self.clone();
         self.0.runtime.spawn(async move {
-            let saving =
-                host.on_disk(move |folder, disk| folder.keep_evidence(disk, database, kept));
+            let saving = on_disk(host.0.volumes.of(database), move |folder, disk| {
+                folder.keep_evidence(disk, database, kept)
+            });
             let saved = saving.await.map(|path| Some(path?.display().to_string()));
             host.respond(
                 asker,
@@ -70,13 +73,13 @@ impl Host {
     pub(crate) async fn set_aside(&self, copy: &HostedCopy, why: &StoreError) {
         let database = copy.id;
         loop {
-            let pacer = self.0.pacer.clone();
-            match self
-                .on_disk(move |folder, disk| {
-                    pacer.withdraw(database);
-                    folder.move_copy(disk, database)
-                })
-                .await
+            let volume = self.0.volumes.of(database);
+            let pacer = volume.pacer.clone();
+            match on_disk(volume, move |folder, disk| {
+                pacer.withdraw(database);
+                folder.move_copy(disk, database)
+            })
+            .await
             {
                 Ok(path) => {
                     let detail = format!("{why}. Its files are kept in {}", path.display());
@@ -99,22 +102,21 @@ impl Host {
             tokio::time::sleep(RETRY_SETTING_ASIDE_AFTER).await;
         }
     }
+}
 
-    async fn on_disk<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&SetAside, &dyn Disk) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let host = self.clone();
-        tokio::task::spawn_blocking(move || work(&host.0.set_aside, &*host.0.disk.disk)).await?
-    }
+async fn on_disk<T: Send + 'static>(
+    volume: Arc<Volume>,
+    work: impl FnOnce(&SetAside, &dyn Disk) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(move || work(&volume.set_aside, &*volume.disk())).await?
 }
 
 /// The alarm lasts across restarts, until an operator takes the entries away.
-pub(crate) async fn watch_set_aside(host: Host) {
+pub(crate) async fn watch_set_aside(volume: Arc<Volume>) {
     loop {
         // After an error the last list stands.
-        _ = host.on_disk(|folder, _| folder.refresh()).await;
-        host.0.set_aside.close_old_copies();
+        _ = on_disk(volume.clone(), |folder, _| folder.refresh()).await;
+        volume.set_aside.close_old_copies();
         tokio::time::sleep(LIST_SET_ASIDE_EVERY).await;
     }
 }

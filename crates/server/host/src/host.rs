@@ -8,19 +8,17 @@ use std::time::{Duration, Instant, SystemTime};
 use candor_cluster::{
     Coordinator, Layout, LinkSettings, Links, PeerTls, Roster, Secret, StorageSecret,
 };
-use candor_disk::{DatabaseId, Disk, ReadPath};
+use candor_disk::DatabaseId;
 use candor_mail::{
-    Address, Answer, Clock, Database, NodeShares, Operation, QuarantineReport, Query, Refusal,
-    Reply, Request,
+    Address, Answer, Clock, Database, NodeShares, Operation, Query, Refusal, Reply, Request,
 };
 use candor_replica::{
-    Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, DataFolderId,
-    Health, Input, NodeId, Pacer, RepairSettings, SpaceReport,
+    Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, DataFolderId, Health,
+    Input, NodeId, RepairSettings,
 };
 use candor_router::Route;
 use candor_store::{PageCache, Position};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -29,17 +27,17 @@ use crate::admission::SharedAdmission;
 use crate::clock::{self, Clocks};
 use crate::copies::Copies;
 use crate::copy::Work;
-use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
 use crate::node_numbers::{self, NodeNumbers};
+use crate::node_report::NodeReport;
 use crate::peers::OpenQuestions;
 use crate::placements::Placements;
 use crate::push::Debts;
 use crate::restoring::{RestoreSource, Restoring};
 use crate::router::{AlwaysWaiting, SharedRoute};
-use crate::set_aside::SetAside;
+use crate::volume::{self, AttachDisk, Volumes};
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, health, members, moving, push, space, vouching};
+use crate::{background, health, members, moving, push, vouching};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -62,39 +60,17 @@ pub struct HostSettings {
     /// Run by the disk's threads between requests, to give back memory that only they can.
     pub tidy_up: fn(),
     pub repair: RepairSettings,
-    /// Where the record of faults is kept.
+    /// Holds the node's own files, and its disks.
     pub data_folder: PathBuf,
     /// Asked at each opening of a copy, since a disk can be mounted or unmounted under a node.
     pub identify_folder: IdentifyFolder,
+    /// For how long a disk may be at fault before its copies go to the others.
+    pub retire_disk_after: Duration,
     /// Until it admits this process, the copies do not ask the coordinator, and so do nothing.
     pub roster: Roster,
     /// The format level that the data folder has recorded.
     pub level: u64,
     pub restore: Option<RestoreSource>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeReport {
-    pub build: candor_cluster::Build,
-    /// See [`Host::level`].
-    pub level: u64,
-    pub copies: BTreeMap<DatabaseId, CopyReport>,
-    /// Of the databases that are active here, and have lost pages.
-    pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
-    /// The paths of the files that this node keeps for an operator to look at.
-    pub set_aside: Vec<(DatabaseId, String)>,
-    pub read_path: ReadPath,
-    /// Absent if the disk does not tell its size.
-    pub space: Option<SpaceReport>,
-    /// Why it gives no vote on the coordinator's records.
-    pub no_vote: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CopyReport {
-    Open(Box<CopyStatus>),
-    /// With the reason.
-    Closed(String),
 }
 
 /// A running node, less its listeners. It lives as long as the process.
@@ -109,21 +85,18 @@ pub(crate) struct Shared {
     started: Instant,
     pub identify_folder: IdentifyFolder,
     pub runtime: Handle,
-    pub disk: Arc<DiskQueue>,
+    pub volumes: Volumes,
     pub cache: Arc<PageCache>,
-    pub pacer: Pacer,
     pub health: Health,
     pub shares: NodeShares,
     pub admission: Arc<SharedAdmission>,
     pub clocks: Clocks,
     pub node_numbers: NodeNumbers,
     pub level: crate::level::KnownLevel,
-    pub space_is_due: Notify,
     pub redirect_waits: Notify,
     pub recorder: Recorder,
     pub archive: std::sync::OnceLock<crate::archive::Archive>,
     pub restoring: Option<Arc<Restoring>>,
-    pub set_aside: SetAside,
     pub links: Links,
     pub coordinator: Coordinator,
     pub roster: Roster,
@@ -147,7 +120,7 @@ impl Host {
     /// Returns at once. The copies open in the background.
     pub fn start(
         settings: HostSettings,
-        disk: Arc<dyn Disk>,
+        attach: AttachDisk,
         peer_listener: TcpListener,
         coordinator: Coordinator,
     ) -> io::Result<Self> {
@@ -160,7 +133,11 @@ impl Host {
         let nodes: BTreeSet<_> = (layout.nodes.iter().chain(peers.keys()).copied()).collect();
         let nodes: Arc<[_]> = nodes.into_iter().collect();
         peers.remove(&me);
-        let (run, pacer) = (crate::random(), Pacer::default());
+        let volumes = Volumes::open(&settings.data_folder, attach, settings.tidy_up)?;
+        if settings.restore.is_some() && !volumes.is_single() {
+            return Err(io::Error::other(volume::DiskRefusal::Restoring));
+        }
+        let (run, pacer) = (crate::random(), volumes.first().pacer.clone());
         pacer.health().start(me, &nodes, Duration::ZERO);
         let restoring = settings.restore.map(|source| {
             let own = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&me));
@@ -172,21 +149,18 @@ impl Host {
             started: Instant::now(),
             identify_folder: settings.identify_folder,
             runtime: Handle::current(),
-            disk: DiskQueue::start(disk, settings.tidy_up)?,
+            volumes,
             cache: PageCache::new(settings.cache_bytes),
             health: pacer.health(),
-            pacer,
             shares: NodeShares::default(),
             admission: SharedAdmission::start(),
             clocks: Clocks::default(),
             node_numbers: NodeNumbers::default(),
             level: Default::default(),
-            space_is_due: Notify::new(),
             redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             archive: Default::default(),
             restoring: restoring.transpose()?,
-            set_aside: SetAside::new(&settings.data_folder),
             links: Links::new(LinkSettings {
                 me,
                 peers,
@@ -214,8 +188,12 @@ impl Host {
             layout,
         }));
         host.0.level.learn(settings.level);
-        host.0.pacer.set(settings.repair);
-        crate::incidents::keep_spell(&host, &settings.data_folder);
+        host.set_repair_settings(settings.repair);
+        host.0
+            .volumes
+            .all()
+            .iter()
+            .for_each(|it| host.watch_volume(it));
         let databases = host.attend_databases_from(0);
         tokio::spawn(crate::slots::attend_added_databases(
             host.clone(),
@@ -233,9 +211,11 @@ impl Host {
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(health::watch(host.clone()));
         tokio::spawn(clock::read_other_clocks(host.clone()));
-        tokio::spawn(space::watch(host.clone()));
+        tokio::spawn(volume::keep_relocating(
+            host.clone(),
+            settings.retire_disk_after,
+        ));
         tokio::spawn(background::note_commits(host.clone()));
-        tokio::spawn(forcing::watch_set_aside(host.clone()));
         tokio::spawn(members::ask_about_removals(host.clone()));
         tokio::spawn(node_numbers::keep_census(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
@@ -244,11 +224,6 @@ impl Host {
 
     pub fn me(&self) -> NodeId {
         self.0.me
-    }
-
-    /// Holds the settings of repair and scrubbing, which may be changed at any time.
-    pub fn pacer(&self) -> &Pacer {
-        &self.0.pacer
     }
 
     /// So that the next reads reach the disk.
@@ -402,24 +377,6 @@ impl Host {
             .await
             .ok()?;
         self.0.coordinator.ask(database, request).await.ok()
-    }
-
-    pub(crate) fn own_report(&self) -> NodeReport {
-        let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
-        let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
-            let report = copy.inspect(Database::quarantine).ok()?;
-            (report.page_count > 0).then_some((id, report))
-        });
-        NodeReport {
-            build: candor_cluster::Build::this().clone(),
-            level: self.level(),
-            quarantines: quarantines.collect(),
-            copies: copies.collect(),
-            set_aside: self.0.set_aside.entries(),
-            read_path: self.0.disk.disk.read_path(),
-            space: self.0.pacer.space().report(),
-            no_vote: self.why_no_vote(),
-        }
     }
 
     pub(crate) fn route(&self, database: DatabaseId) -> &SharedRoute {

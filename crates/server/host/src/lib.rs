@@ -19,6 +19,7 @@ mod lifecycle;
 mod members;
 mod moving;
 mod node_numbers;
+mod node_report;
 mod notice_log;
 mod outboxes;
 mod peers;
@@ -33,6 +34,7 @@ mod set_aside;
 mod slots;
 mod space;
 mod stepping_down;
+mod volume;
 mod vouching;
 mod wire;
 
@@ -40,13 +42,17 @@ pub use admission::{LoadReport, Pass};
 pub use archive::TakeoverError;
 pub use candor_router::Cause;
 pub use health::Suspect;
-pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
+pub use host::{Host, HostSettings, IdentifyFolder};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 pub use keeper::Keeper;
+pub use node_report::{CopyReport, NodeReport};
 pub use push::Lookout;
 pub use reach::Reach;
 pub use restoring::{RestoreSource, await_next_lift_step};
 pub use router::Caller;
+pub use volume::{
+    AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, IdentifyDisk, MAX_DISKS,
+};
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;
 

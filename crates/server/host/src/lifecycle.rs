@@ -47,9 +47,22 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
             }
         };
         host.0.copies.set_running(&copy, true);
-        match open(&host, &copy, &mut openings).await {
+        let folder = match host.folder_for(copy.id, folder).await {
+            Ok(folder) => folder,
+            Err(problem) => {
+                copy.close(problem);
+                drop(opening);
+                pause(&host, &copy, FIRST_RETRY).await;
+                continue;
+            }
+        };
+        let volume = host.0.volumes.of(copy.id);
+        host.0.recorder.note_disk(copy.id, &volume.path);
+        let opened = open(&host, &copy, &mut openings).await;
+        volume.note_opening(copy.id, opened.is_ok());
+        match opened {
             Ok(store) => {
-                let pacer = host.0.pacer.clone();
+                let pacer = volume.pacer.clone();
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 // An operator can put an entry back at any time.
                 replica.set_has_set_aside(true);
@@ -81,13 +94,26 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 }
                 retry = (retry * 2).min(LAST_RETRY);
                 let dismissal = host.await_dismissal(&copy, &mut saved);
-                match tokio::time::timeout(retry, dismissal).await {
-                    Ok(record) => host.remove_copy(&copy, &record, None).await,
-                    Err(_) => continue,
+                tokio::select! {
+                    record = dismissal => host.remove_copy(&copy, &record, None).await,
+                    () = host.await_departure(copy.id) => {}
+                    () = tokio::time::sleep(retry) => continue,
                 }
             }
         }
-        tokio::time::sleep(retry).await;
+        if host.disk_of(copy.id) == volume.number {
+            pause(&host, &copy, retry).await;
+        }
+    }
+}
+
+/// A closed copy may be sent to another disk meanwhile.
+async fn pause(host: &Host, copy: &Arc<HostedCopy>, length: Duration) {
+    if tokio::time::timeout(length, host.await_departure(copy.id))
+        .await
+        .is_ok()
+    {
+        host.leave_disk(copy).await;
     }
 }
 
@@ -95,6 +121,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
 async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
     let (failure, dismissal) = tokio::select! {
         failure = run(host, copy) => (failure, None),
+        () = host.await_departure(copy.id) => return host.leave_disk(copy).await,
         record = host.await_dismissal(copy, saved) => {
             let log = copy.inspect(|database| {
                 let store = database.replica().store();
@@ -147,7 +174,7 @@ async fn open(
     openings: &mut OpeningRetries,
 ) -> Result<Store, StoreError> {
     let config = store_config(host, copy.id);
-    let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
+    let (cache, disk) = (host.0.cache.clone(), host.0.volumes.of(copy.id).disk());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {
         disk.release(config.database);
@@ -161,7 +188,7 @@ async fn open(
 }
 
 /// Returns why the copy failed.
-async fn run(host: &Host, copy: &Arc<HostedCopy>) -> StoreError {
+pub(crate) async fn run(host: &Host, copy: &Arc<HostedCopy>) -> StoreError {
     loop {
         match copy.need() {
             Need::Nothing => copy.stirred.notified().await,

@@ -142,10 +142,11 @@ impl Host {
         &self,
         database: DatabaseId,
     ) -> io::Result<Option<Placement>> {
+        let host = self.clone();
         let (saved, has_files) = self
             .on_placements(move |files| {
-                _ = files.finish_removal(database);
-                Ok((files.load(database)?, files.has_copy(database)?))
+                let has_files = host.0.volumes.has_copy(database);
+                Ok((files.load(database)?, has_files?))
             })
             .await?;
         let first = Assignment::new(self.layout().copies(database)).placement();
@@ -244,7 +245,7 @@ impl Host {
     }
 
     async fn is_blank(&self, database: DatabaseId) -> bool {
-        let disk = self.0.disk.disk.clone();
+        let disk = self.0.volumes.of(database).disk();
         let is_empty = move |kind| disk.length(FileId { database, kind }) == Ok(0);
         let looking = move || is_empty(FileKind::Log) && is_empty(FileKind::Pages);
         tokio::task::spawn_blocking(looking).await.unwrap_or(false)
@@ -258,7 +259,7 @@ impl Host {
         record: &Assignment,
         log: Option<(LogPoint, EpochHistory)>,
     ) {
-        let (database, pacer) = (copy.id, self.0.pacer.clone());
+        let database = copy.id;
         let asking = self.ask(record.active, Question::History(database));
         let Ok(Response::History(kept)) = timeout(HISTORY_TIMEOUT, asking).await else {
             return;
@@ -271,13 +272,11 @@ impl Host {
         if !is_kept {
             return self.set_aside(copy, &StoreError::Moved).await;
         }
-        let (placement, disk) = (record.placement(), self.0.disk.disk.clone());
+        let (placement, host) = (record.placement(), self.clone());
         let removal = self.on_placements(move |files| {
             // A full disk may have room for this only afterwards.
             let saving = files.save(database, &placement);
-            pacer.withdraw(database);
-            disk.release(database);
-            files.remove_copy(database)?;
+            host.0.volumes.remove_copy(database)?;
             saving.or_else(|_| files.save(database, &placement))
         });
         match removal.await {
@@ -302,6 +301,9 @@ impl Host {
 
 /// The coordinator may have forgotten the copies that were moved here.
 pub(crate) async fn find_moved_copies(host: Host) {
+    for database in host.0.volumes.databases() {
+        host.attend(database, false);
+    }
     loop {
         match host.on_placements(Placements::list).await {
             Ok(databases) => return databases.into_iter().for_each(|id| host.attend(id, false)),

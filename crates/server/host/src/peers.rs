@@ -187,6 +187,7 @@ impl Host {
             Question::Members => self.respond(asker, Response::Members(self.known_nodes())),
             Question::Time => self.respond(asker, Response::Time(UnixMs::now())),
             Question::Memory { enrol } => self.tell_memory(enrol, asker),
+            Question::Disk(disk, order) => self.obey_disk_order(disk, order, asker),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();
@@ -228,7 +229,9 @@ impl LinkHandler for Host {
         self.0.copies.note_link(node, false);
         self.0.coordinator.doubt_watches();
         self.0.health.peer_down(self.now().monotonic, node);
-        self.0.disk.hurry(Backlog::Failover);
+        for volume in self.0.volumes.all() {
+            volume.queue.hurry(Backlog::Failover);
+        }
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);

@@ -115,19 +115,33 @@ impl Placements {
         self.folder().join(format!("spare-{}", name(database)))
     }
 
+    fn folder(&self) -> PathBuf {
+        self.data_folder.join("placements")
+    }
+}
+
+/// The copies' folders on one disk.
+pub(crate) struct CopyFolders {
+    disk: PathBuf,
+}
+
+impl CopyFolders {
+    pub fn new(disk: &Path) -> Self {
+        Self {
+            disk: disk.to_owned(),
+        }
+    }
+
     pub fn has_copy(&self, database: DatabaseId) -> io::Result<bool> {
-        self.data_folder.join(name(database)).try_exists()
+        self.disk.join(name(database)).try_exists()
     }
 
     /// The copy must be closed. A crash leaves it whole or absent.
     pub fn remove_copy(&self, database: DatabaseId) -> io::Result<()> {
         self.finish_removal(database)?;
         if self.has_copy(database)? {
-            fs::rename(
-                self.data_folder.join(name(database)),
-                self.removed(database),
-            )?;
-            File::open(&self.data_folder)?.sync_all()?;
+            fs::rename(self.disk.join(name(database)), self.removed(database))?;
+            File::open(&self.disk)?.sync_all()?;
         }
         self.finish_removal(database)
     }
@@ -138,11 +152,7 @@ impl Placements {
 
     /// No folder has to be made for it, which a full disk would refuse.
     fn removed(&self, database: DatabaseId) -> PathBuf {
-        self.data_folder.join(format!("removed-{}", name(database)))
-    }
-
-    fn folder(&self) -> PathBuf {
-        self.data_folder.join("placements")
+        self.disk.join(format!("removed-{}", name(database)))
     }
 }
 

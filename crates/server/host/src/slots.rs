@@ -139,7 +139,7 @@ impl Host {
         }
         for id in (first..count).map(DatabaseId) {
             if self.archive().is_some() && !self.0.copies.contains_key(&id) {
-                self.0.pacer.keep_log_for_archive(id, Some(Position(0)));
+                self.0.volumes.keep_log_for_archive(id, Some(Position(0)));
             }
             if layout.copies(id).contains(&self.me()) {
                 self.attend(id, true);

@@ -81,6 +81,7 @@ pub(crate) enum Question {
     /// A query whose asker also asks an acker for its witness.
     UnprovenCall(DatabaseId, Box<Call>, Option<Interest>),
     Witness(DatabaseId),
+    Disk(crate::DiskNumber, crate::DiskOrder),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +108,7 @@ pub(crate) enum Response {
     /// No client may hear it without the word of one of these.
     Unproven(Box<Result<Reply, Refusal>>, Witnesses),
     Witness(Witness),
+    Disk(Result<(), crate::DiskRefusal>),
 }
 
 impl Frame {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_admin_api::Connections;
-use candor_admin_api::faults::Injector;
+use candor_admin_api::faults::Injectors;
 use candor_admin_api::overseer::Overseer;
 use candor_admin_api::{self as admin, Admin};
 use candor_cluster::{Coordinator, Crowd};
@@ -94,7 +94,7 @@ impl Doors {
         tls: NodeTls,
         service: HostService,
         coordinator: Coordinator,
-        injector: Option<Injector>,
+        injectors: Injectors,
         shutdown: &super::Shutdown,
     ) -> anyhow::Result<Overseer> {
         let overseer = Overseer::start(
@@ -124,7 +124,7 @@ impl Doors {
             overseer: overseer.clone(),
             shutdown: shutdown.lmtp.clone(),
             coordinator,
-            injector: injector.map(Arc::new),
+            injectors,
             passwords: passwords.clone(),
             certificates: tls.certificates,
             connections: vec![

@@ -2,6 +2,7 @@
 
 mod applicant;
 mod deleted_files;
+mod disks;
 mod doors;
 mod entrance;
 mod known_archive;
@@ -25,17 +26,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use candor_admin_api::faults::Injector;
 use candor_cluster::{Build, Coordinator, Roster};
 use candor_config::DataFolder;
 use candor_config::{Config, RestorePlan, read_archive_key};
-use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
 use candor_host::{Host, HostSettings, RestoreSource};
 use candor_process::{self as process, StopSignals};
 use candor_service::Floor;
 use candor_service::HostService;
 
-use deleted_files::DeletedFiles;
+use disks::Disks;
 use doors::Doors;
 use mounts::Mounts;
 use shutdown::Shutdown;
@@ -43,7 +42,6 @@ use tls::NodeTls;
 
 pub use listener::bind;
 
-const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
 const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(file: &Path) -> anyhow::Result<()> {
@@ -66,7 +64,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     });
     // All that was acknowledged is on disk, so there is nothing to wait for.
     runtime.shutdown_background();
-    if let Some(files) = shutdown.files.into_inner() {
+    let disks = std::mem::take(&mut *shutdown.files.lock());
+    for files in disks {
         files.put_back();
     }
     outcome
@@ -104,13 +103,14 @@ async fn serve(
     let (layout, path) = (config.cluster.layout(), folder.path.clone());
     let members = tokio::task::spawn_blocking(move || DataFolder::load_members(&path)).await?;
     layout.added.learn(&members.added_databases);
-    let settings = (config.clone(), layout.clone());
-    let disk = tokio::task::spawn_blocking(move || open_disk(&settings.0, &settings.1)).await??;
-    let files = (shutdown.files).get_or_init(|| DeletedFiles {
-        disk,
-        databases: DeletedFiles::databases_of(layout.clone()),
-    });
-    let (disk, injector) = add_injector(&config, files.disk.clone());
+    let parts = (
+        config.clone(),
+        layout.clone(),
+        mounts.clone(),
+        shutdown.files.clone(),
+    );
+    let open = move || Disks::open(parts.0, parts.1, parts.2, parts.3);
+    let disks = tokio::task::spawn_blocking(open).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;
     let doors = Doors::bind(&config, open_files).await?;
 
@@ -159,14 +159,17 @@ async fn serve(
         cache_bytes: memory::for_pages(config.cache_bytes()),
         repair: config.repair,
         restore,
+        retire_disk_after: Duration::from_secs(config.cluster.fleet.rebuild_after_seconds.into()),
         data_folder: config.data_dir.clone(),
         identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
         roster: roster.clone(),
         level: folder.level,
     };
-    let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
+    let attached = disks.clone();
+    let attach = Box::new(move |number, path: &Path| attached.attach(number, path));
+    let host = Host::start(settings, attach, peer_listener, coordinator.clone())?;
     tokio::spawn(scrubbed.keep_scrubbing(host.clone()));
-    tokio::spawn(files.clone().keep_looking(host.clone()));
+    disks.host.send_replace(Some(host.clone()));
     memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
     if let Some((history, settings)) = archive {
         host.start_archiving(history, settings, unlabelled)?;
@@ -181,7 +184,7 @@ async fn serve(
             patience: None,
         },
         coordinator.clone(),
-        injector,
+        disks.injectors.clone(),
         shutdown,
     )?;
     shutdown.host.get_or_init(|| host.clone());
@@ -221,33 +224,4 @@ fn restore_source(config: &Config) -> anyhow::Result<Option<RestoreSource>> {
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),
     }))
-}
-
-fn open_disk(config: &Config, layout: &candor_cluster::Layout) -> anyhow::Result<Arc<FileDisk>> {
-    let folder = &config.data_dir;
-    let disk =
-        FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
-    if !config.allow_unconfirmed_reads {
-        read_path::require_confirmed(folder, layout.database_ids())?;
-    }
-    disk.wait_for_earlier_writes(layout.database_ids(), EARLIER_WRITES_PATIENCE)?;
-    Ok(Arc::new(disk))
-}
-
-fn add_injector(config: &Config, disk: Arc<dyn Disk>) -> (Arc<dyn Disk>, Option<Injector>) {
-    if !config.faulty_disks {
-        return (disk, None);
-    }
-    let layout = config.cluster.layout();
-    let seed = u64::from_le_bytes(process::random_bytes());
-    tracing::warn!(
-        seed,
-        "the fault injector is in place; this is for tests only"
-    );
-    // A cache fault spills into nameless files, which vanish with the fault or the process.
-    let options = FaultOptions::server(seed, std::env::temp_dir());
-    let disk = Arc::new(FaultyDisk::new(disk, options));
-    let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
-    let injector = Injector::new(disk.clone(), hosted.collect());
-    (disk, Some(injector))
 }

@@ -5,7 +5,7 @@
 //! failover would otherwise look for its commits in the wrong one.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,34 @@ impl Mounts {
         }
     }
 
+    /// For one of several disks. Nothing is claimed yet.
+    pub fn of_disk(config: &Config, path: &Path) -> Self {
+        Self {
+            path: path.to_owned(),
+            node: config.node,
+            layout: config.cluster.layout(),
+            claimed: Mutex::default(),
+        }
+    }
+
+    /// Leaves any folder but the `expected` one untouched, so a bare mount point is never taken for an empty disk.
+    pub fn identify_disk(
+        &self,
+        expected: Option<DataFolderId>,
+    ) -> Result<DataFolderId, FolderError> {
+        let Some(expected) = expected else {
+            return self.identify();
+        };
+        let found = match self.claimed_id() {
+            None => DataFolder::read_id(&self.path, self.node, &self.layout)?,
+            claimed => claimed,
+        };
+        match found == Some(expected) && self.identify()? == expected {
+            true => Ok(expected),
+            false => Err(FolderError::MissingDisk(self.path.clone())),
+        }
+    }
+
     /// Never returns. A disk can lose the one write of the owner or layout file like any other.
     pub async fn keep_scrubbing(self: Arc<Self>, host: Host) {
         let mut rises = host.level_rises();
@@ -47,12 +75,15 @@ impl Mounts {
         }
     }
 
-    fn scrub(&self, level: u64) {
+    fn claimed_id(&self) -> Option<DataFolderId> {
         let inode = std::fs::metadata(&self.path).ok().map(|it| Inode::of(&it));
-        let id = (self.claimed.lock().iter())
+        (self.claimed.lock().iter())
             .find(|(known, folder)| Some(*known) == inode && !folder.is_unread)
-            .map(|(_, folder)| folder.id);
-        if let Some(id) = id {
+            .map(|(_, folder)| folder.id)
+    }
+
+    fn scrub(&self, level: u64) {
+        if let Some(id) = self.claimed_id() {
             DataFolder::scrub_owner(&self.path, self.node, &self.layout, id);
             if let Err(error) = DataFolder::raise_level(&self.path, level) {
                 tracing::warn!(%error, folder = %self.path.display(), "cannot write the layout file");
@@ -83,12 +114,14 @@ impl Mounts {
         }
         let (folder, lock) =
             DataFolder::claim(&self.path, self.node, &self.layout, Build::this().level)?;
-        tracing::warn!(
-            "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \
+        if !claimed.is_empty() {
+            tracing::warn!(
+                "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \
              unmounted, mount it again. The copies catch up from the others",
-            self.path.display(),
-            folder.id
-        );
+                self.path.display(),
+                folder.id
+            );
+        }
         let id = folder.id;
         claimed.push((hold(lock), folder));
         Ok(id)

@@ -2,13 +2,14 @@
 //! sessions. SIGINT skips those. Either way, a copy that is still active leaves word of its stop.
 //! A second signal ends it at once. Saved mail depends on none of this, unless its log has been harmed.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use candor_host::Host;
 use candor_process::StopSignals;
 use candor_protocol::{imap, lmtp};
-use futures_util::future::OptionFuture;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::signal::unix::SignalKind;
 use tokio::time::timeout;
 
@@ -25,7 +26,8 @@ pub struct Shutdown {
     pub host: OnceLock<Host>,
     pub lmtp: lmtp::Shutdown,
     pub imap: imap::Shedding,
-    pub files: OnceLock<DeletedFiles>,
+    /// One for each disk.
+    pub files: Arc<Mutex<Vec<DeletedFiles>>>,
 }
 
 impl Shutdown {
@@ -55,7 +57,8 @@ impl Shutdown {
 
     /// `/readyz` fails from the first moment.
     async fn hand_over(&self, host: &Host) {
-        let save = OptionFuture::from(self.files.get().map(|it| it.save_truncated(host)));
+        let files = self.files.lock().clone();
+        let save = join_all(files.iter().map(|it| it.save_truncated(host)));
         let hand_over =
             async { tokio::join!(self.lmtp.finish_deliveries(), host.step_down(), save) };
         let shed = timeout(

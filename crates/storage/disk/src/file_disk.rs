@@ -45,14 +45,26 @@ impl FileDisk {
                 break;
             }
         }
-        Ok(Self {
+        Ok(Self::new(folder, outer_folders))
+    }
+
+    /// For a folder that will be there before any write. It does not touch the disk.
+    pub fn in_existing(folder: &Path) -> Self {
+        Self::new(
+            folder.to_owned(),
+            Vec::from_iter(folder.parent().map(Path::to_owned)),
+        )
+    }
+
+    fn new(folder: PathBuf, outer_folders: Vec<PathBuf>) -> Self {
+        Self {
             folder,
             outer_folders,
             files: Arc::default(),
             read_path: Mutex::default(),
             putting_back: Mutex::default(),
             truncations_told: AtomicU64::default(),
-        })
+        }
     }
 
     /// Drops the database's handles. Calls under way finish, and a later call opens its file again.

@@ -215,7 +215,7 @@ impl Repair {
         self.patrol.sweep_around(cx, &fault);
         let is_new_lie = fault.expected.position >= self.blamed_at;
         cx.pacer.fault_found(cx.now, is_new_lie);
-        cx.health.note_bad_page();
+        cx.pacer.disk_gauges().note_bad_page();
         if is_new_lie {
             self.blamed_at = cx.store.end().position;
         }

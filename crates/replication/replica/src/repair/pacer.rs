@@ -1,4 +1,4 @@
-//! Keeps a node's repair work from delaying its mail. All of the node's copies share one.
+//! Keeps a node's repair work from delaying its mail. The copies on a disk share one.
 //!
 //! Each supplier of pages has a window: how many may be asked of it at once. The window shrinks when
 //! answers slow down or replication lags, at either end. So a backlog waits here, where a reader can
@@ -115,6 +115,8 @@ struct State {
     hedging: HedgeBudget,
     space: SpaceGauge,
     health: Health,
+    /// Set on a node with several disks.
+    own_gauges: Option<Health>,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
     lies: Lies,
@@ -140,6 +142,33 @@ pub(crate) struct Grant {
 }
 
 impl Pacer {
+    /// For another disk of the same node. It shares the node's health, and starts with these settings.
+    pub fn for_another_disk(&self) -> Self {
+        let state = self.0.lock();
+        Self(Arc::new(Mutex::new(State {
+            settings: state.settings,
+            has_archive: state.has_archive,
+            unarchived: state.unarchived.clone(),
+            health: state.health.clone(),
+            ..State::default()
+        })))
+    }
+
+    /// From now on this disk's bad pages and waits say nothing about its node's other disks.
+    pub fn gauge_apart(&self) {
+        self.0.lock().own_gauges.get_or_insert_default();
+    }
+
+    pub(crate) fn disk_gauges(&self) -> Health {
+        let state = self.0.lock();
+        state.own_gauges.as_ref().unwrap_or(&state.health).clone()
+    }
+
+    /// For a disk that has been replaced.
+    pub fn forget_lies(&self) {
+        self.0.lock().lies = Lies::default();
+    }
+
     pub fn space(&self) -> SpaceGauge {
         self.0.lock().space.clone()
     }

@@ -36,6 +36,21 @@ pub struct DamagedPlace {
 }
 
 impl FaultLedger {
+    /// With that of another disk.
+    pub(super) fn merged(mut self, other: Self) -> Self {
+        for fault in Fault::ALL {
+            *self.injected.entry(fault).or_default() += other.injected[&fault];
+            *self.effective.entry(fault).or_default() += other.effective[&fault];
+        }
+        self.pages_at_stake += other.pages_at_stake;
+        self.damaged_pages += other.damaged_pages;
+        self.damaged_blocks += other.damaged_blocks;
+        if let Some(damaged) = &mut self.damaged {
+            damaged.extend(other.damaged.into_iter().flatten());
+        }
+        self
+    }
+
     pub(super) fn read(ledger: Ledger, with_list: bool) -> Self {
         let (mut damaged_pages, mut damaged_blocks) = (0, 0);
         let mut damaged = with_list.then(Vec::new);

@@ -6,6 +6,7 @@ mod ledger;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -13,6 +14,8 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use candor_host::DiskNumber;
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::error::parse_body;
@@ -22,35 +25,59 @@ pub use action::{FaultAction, FileName};
 pub use injector::{FaultError, Injector};
 pub use ledger::FaultLedger;
 
+/// One for each disk.
+pub type Injectors = Arc<Mutex<BTreeMap<DiskNumber, Arc<Injector>>>>;
+
 #[derive(Deserialize)]
-pub(super) struct LedgerQuery {
+pub(super) struct FaultQuery {
+    /// Without it, all the node's disks are meant.
+    disk: Option<DiskNumber>,
     #[serde(default)]
     list: u8,
 }
 
-pub(super) async fn act(State(admin): Shared, body: Bytes) -> Result<impl IntoResponse, ApiError> {
-    let injector = admin.injector()?;
-    let action = parse_body(&body)?;
+pub(super) async fn act(
+    State(admin): Shared,
+    Query(query): Query<FaultQuery>,
+    body: Bytes,
+) -> Result<impl IntoResponse, ApiError> {
+    let mut injectors = admin.injectors(query.disk)?;
+    let action: FaultAction = parse_body(&body)?;
     tracing::warn!(?action, "the fault injector was given an order");
-    injector.set_hosted(admin.host().hosted().collect());
-    blocking(move || injector.apply(action, || admin.host().drop_page_cache())).await?;
+    if let FaultAction::Script { database, .. } | FaultAction::FlipBit { database, .. } = action {
+        injectors = admin.injectors(Some(admin.host().disk_of(database)))?;
+    }
+    for injector in injectors {
+        injector.set_hosted(admin.host().hosted().collect());
+        let (action, host) = (action.clone(), admin.host().clone());
+        blocking(move || injector.apply(action, || host.drop_page_cache())).await?;
+    }
     Ok(Json(serde_json::json!({})))
 }
 
 pub(super) async fn show(
     State(admin): Shared,
-    Query(query): Query<LedgerQuery>,
+    Query(query): Query<FaultQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let injector = admin.injector()?;
+    let injectors = admin.injectors(query.disk)?;
+    let ledgers = injectors
+        .into_iter()
+        .map(move |it| it.ledger(query.list != 0));
     // After a storm even the encoding of the list is too much for a thread that serves mail.
-    let body = blocking(move || serde_json::to_vec(&injector.ledger(query.list != 0))).await;
+    let body = blocking(move || serde_json::to_vec(&ledgers.reduce(FaultLedger::merged))).await;
     let body = body.expect("a ledger can be encoded");
     Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
 impl Admin {
-    fn injector(&self) -> Result<Arc<Injector>, ApiError> {
-        (self.injector.clone()).ok_or(ApiError::HonestDisk(self.host().me()))
+    fn injectors(&self, disk: Option<DiskNumber>) -> Result<Vec<Arc<Injector>>, ApiError> {
+        let all = self.injectors.lock();
+        match disk {
+            _ if all.is_empty() => Err(ApiError::HonestDisk(self.host().me())),
+            None => Ok(all.values().cloned().collect()),
+            Some(disk) => (all.get(&disk).map(|it| vec![it.clone()]))
+                .ok_or_else(|| ApiError::BadRequest(format!("this node has no disk {disk}"))),
+        }
     }
 }
 

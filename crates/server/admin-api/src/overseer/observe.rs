@@ -158,6 +158,16 @@ fn note(since: &Mutex<BTreeMap<NodeId, Instant>>, node: NodeId, holds: bool) {
 
 /// One copy that fails is no proof against the disk.
 fn has_bad_disk(report: &NodeReport) -> bool {
+    // A node that still has a sound disk moves the copies there by itself.
+    if report.disks.iter().any(|it| it.takes_copies()) {
+        return false;
+    } else if report
+        .disks
+        .iter()
+        .any(|it| it.fault.is_some() && !it.databases.is_empty())
+    {
+        return true;
+    }
     let lies = |copy: &CopyReport| matches!(copy, CopyReport::Open(it) if it.disk_lies);
     let works =
         |copy: &CopyReport| matches!(copy, CopyReport::Open(it) if it.disk_trouble.is_none());

@@ -44,6 +44,9 @@ pub struct NodeStatus {
     /// The cluster's format level, if it is up and has heard of that.
     pub level: Option<u64>,
     pub rack: String,
+    /// Empty if it is down, or its data folder is its only disk.
+    #[serde(default)]
+    pub disks: Vec<candor_host::DiskReport>,
     /// It is to have no copy. `GET /v1/fleet` shows how far that is.
     pub draining: bool,
     /// The databases that have moved away, and whose old copies it keeps as sources of pages.
@@ -99,6 +102,8 @@ pub enum DatabaseState {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CopySummary {
     pub node: NodeId,
+    /// Which of the node's disks holds it, from 1. Known only while the node is up.
+    pub disk: Option<candor_host::DiskNumber>,
     pub state: CopyState,
     pub lag_bytes: u64,
     pub lag_ms: u64,

@@ -46,6 +46,7 @@ impl Survey {
             build_level: self.report(id).map(|it| it.build.level),
             level: self.report(id).map(|it| it.level).filter(|&it| it > 0),
             rack: String::new(),
+            disks: self.report(id).map_or_else(Vec::new, |it| it.disks.clone()),
             draining: false,
             old_copies: Vec::new(),
             silent_old_copies: Vec::new(),
@@ -158,6 +159,7 @@ impl Survey {
             let paths = set_aside.filter_map(|(of, path)| (*of == id).then_some(path));
             CopySummary {
                 diverged: (self.open_copies(id)).any(|(_, copy)| copy.diverged.contains(&node)),
+                disk: self.report(node).and_then(|it| it.disk_of(id)),
                 set_aside: paths.cloned().collect(),
                 ..summary
             }
@@ -213,6 +215,7 @@ fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> Co
         leader.log_end.0.saturating_sub(copy.log_end.0)
     });
     CopySummary {
+        disk: None,
         node,
         state,
         lag_bytes: feed.map_or(behind, |feed| feed.lag_bytes),
@@ -237,6 +240,7 @@ fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> Co
 
 fn summarize_down(node: NodeId, problem: Option<String>) -> CopySummary {
     CopySummary {
+        disk: None,
         node,
         state: CopyState::Down,
         lag_bytes: 0,

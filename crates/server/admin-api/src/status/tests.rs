@@ -68,6 +68,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
         Some((
             node,
             NodeReport {
+                disks: Vec::new(),
                 build: Default::default(),
                 level: 0,
                 set_aside: Vec::new(),

@@ -89,6 +89,11 @@ pub enum FolderError {
         found: u64,
         build: u64,
     },
+    #[error(
+        "{0} is not the disk that was there before, so its copies stay closed. Mount that disk. If \
+         it is gone for good, use `candor disk retire`, or `candor disk add --replace`"
+    )]
+    MissingDisk(PathBuf),
     #[error("cannot use the data folder {folder}: {cause}")]
     Unusable { folder: PathBuf, cause: io::Error },
 }

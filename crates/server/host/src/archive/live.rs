@@ -49,7 +49,7 @@ impl Live {
     }
 
     async fn finish<T: Send + 'static>(&self, step: Step<T>) -> Option<T> {
-        let disk = self.host.0.disk.disk.clone();
+        let disk = self.host.0.volumes.of(self.database).disk();
         let finishing = tokio::task::spawn_blocking(move || step.finish(&*disk));
         finishing.await.ok()
     }

@@ -128,10 +128,10 @@ impl Host {
         });
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
-        self.0.pacer.use_archive();
+        self.0.volumes.each_pacer(|it| it.use_archive());
         // Until the archive has been asked, log that was kept for it stays.
         for id in self.layout().database_ids() {
-            self.0.pacer.keep_log_for_archive(id, Some(Position(0)));
+            self.0.volumes.keep_log_for_archive(id, Some(Position(0)));
         }
         archive.runtime.spawn(follow_copies(self.clone(), settings));
         archive.runtime.spawn(follow_partners(self.clone()));
@@ -328,7 +328,7 @@ impl Host {
             };
             let live = Live::new(&host, copy.id);
             let read = |at| live.own_record(at).boxed();
-            let own = (host.0.pacer.settings().log_rebuilds).then_some::<OwnLog>(&read);
+            let own = (host.repair_settings().log_rebuilds).then_some::<OwnLog>(&read);
             let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted, own);
             let mut search = std::pin::pin!(search);
             let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
@@ -380,7 +380,7 @@ async fn follow_histories(history: History) {
 async fn run_archiver(host: Host, database: DatabaseId, archiver: Arc<Archiver<Live>>) {
     let keep_log = async {
         loop {
-            (host.0.pacer).keep_log_for_archive(database, archiver.keeps_log_from());
+            (host.0.volumes).keep_log_for_archive(database, archiver.keeps_log_from());
             tokio::time::sleep(UPDATE_KEPT_LOG_EVERY).await;
         }
     };

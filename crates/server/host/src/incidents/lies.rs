@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use candor_process::files::replace_private;
-use candor_replica::LyingSpell;
+use candor_replica::{LyingSpell, Pacer};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::volume::Volume;
 
 const FILE: &str = "disk-lies";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -25,19 +26,19 @@ enum Saved {
 }
 
 /// Call it before any copy opens. A file that makes no sense is taken for none.
-pub(crate) fn keep_spell(host: &Host, data_folder: &Path) {
-    let path = data_folder.join(FILE);
+pub(crate) fn keep_spell(host: &Host, volume: &Volume) {
+    let path = volume.path.join(FILE);
     let saved = fs::read(&path).ok();
     if let Some(Saved::First(spell)) = saved.and_then(|it| serde_json::from_slice(&it).ok()) {
-        host.pacer().recall_lies(spell, host.now().monotonic);
+        volume.pacer.recall_lies(spell, host.now().monotonic);
     }
-    tokio::spawn(keep_saving(host.clone(), path));
+    tokio::spawn(keep_saving(host.clone(), volume.pacer.clone(), path));
 }
 
-async fn keep_saving(host: Host, path: PathBuf) {
+async fn keep_saving(host: Host, pacer: Pacer, path: PathBuf) {
     let (mut saved_episodes, mut saved_at) = (None, Instant::now());
     loop {
-        let spell = host.pacer().lies(host.now().monotonic);
+        let spell = pacer.lies(host.now().monotonic);
         let episodes = spell.map(|it| it.episodes);
         if episodes != saved_episodes || (spell.is_some() && saved_at.elapsed() >= SAVE_AGAIN_AFTER)
         {

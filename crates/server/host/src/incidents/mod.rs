@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use files::{Bounds, RecordFiles};
 pub(crate) use lies::keep_spell;
-use record::Origin;
+use record::{DiskPaths, Origin};
 pub use record::{IncidentRecord, RefusedSource};
 
 /// In one answer, which has to fit in a frame.
@@ -68,6 +68,7 @@ pub(crate) struct Recorder {
     /// Boxed, since all its slots take memory from the start.
     queue: SyncSender<Box<Entry>>,
     dropped: Arc<AtomicU64>,
+    disks: DiskPaths,
 }
 
 struct Writer {
@@ -83,8 +84,13 @@ impl Recorder {
         let (queue, entries) = mpsc::sync_channel(QUEUE_ENTRIES);
         let dropped = Arc::<AtomicU64>::default();
         let disk = data_folder.to_string_lossy().into_owned();
+        let disks = DiskPaths::default();
         let writer = Writer {
-            origin: Origin { node, disk },
+            origin: Origin {
+                node,
+                disk,
+                disks: disks.clone(),
+            },
             files: RecordFiles::new(data_folder.join(FOLDER), BOUNDS),
             dropped: dropped.clone(),
             unsynced_since: None,
@@ -93,7 +99,18 @@ impl Recorder {
         (std::thread::Builder::new().name("incidents".into()))
             .spawn(move || writer.run(&entries))
             .expect("a starting node can have another thread");
-        Self { queue, dropped }
+        Self {
+            queue,
+            dropped,
+            disks,
+        }
+    }
+
+    /// The disk to blame for that copy's faults from now on.
+    pub fn note_disk(&self, database: DatabaseId, path: &Path) {
+        self.disks
+            .lock()
+            .insert(database, path.to_string_lossy().into_owned());
     }
 
     pub fn incident(&self, incident: Box<Incident>) {

@@ -1,9 +1,13 @@
 //! What is kept about one fault.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use candor_disk::{DatabaseId, FileId, FileKind};
 use candor_replica::{Incident, NodeId};
 use candor_store::{Damage, Finding, PageId};
 use jiff::Timestamp;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// All in words and plain numbers, so that a record outlives the types that it was made from.
@@ -42,7 +46,11 @@ pub struct RefusedSource {
 pub(super) struct Origin {
     pub node: NodeId,
     pub disk: String,
+    /// For the copies that lie on another.
+    pub disks: DiskPaths,
 }
+
+pub(super) type DiskPaths = Arc<Mutex<BTreeMap<DatabaseId, String>>>;
 
 impl Origin {
     pub fn incident(&self, time: Timestamp, incident: &Incident) -> IncidentRecord {
@@ -110,7 +118,9 @@ impl Origin {
         IncidentRecord {
             time,
             node: self.node,
-            disk: self.disk.clone(),
+            disk: (self.disks.lock().get(&file.database))
+                .unwrap_or(&self.disk)
+                .clone(),
             database: file.database,
             file: match file.kind {
                 FileKind::Segment(name) => name.to_string(),

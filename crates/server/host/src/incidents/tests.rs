@@ -40,7 +40,11 @@ fn incident(page: u32) -> Box<Incident> {
 
 fn records(pages: impl IntoIterator<Item = u32>) -> Vec<IncidentRecord> {
     let (node, disk) = (NodeId(1), "/mail".into());
-    let origin = Origin { node, disk };
+    let origin = Origin {
+        node,
+        disk,
+        disks: Default::default(),
+    };
     let record = |page| origin.incident(Timestamp::UNIX_EPOCH, &incident(page));
     pages.into_iter().map(record).collect()
 }

@@ -92,6 +92,10 @@ enum Failure {
 }
 
 impl Restoring {
+    pub fn is_unfinished(&self) -> bool {
+        !self.unfinished.lock().is_empty()
+    }
+
     pub fn start(
         source: RestoreSource,
         data_folder: &Path,

@@ -140,7 +140,9 @@ impl Host {
         asker: Asker,
     ) {
         // By the last listing, so that a hung disk elsewhere in the fleet holds up no repair.
-        let has_entry = self.0.set_aside.entries().iter().any(|it| it.0 == database);
+        let mut holders = self.0.volumes.all();
+        holders.retain(|it| it.set_aside.entries().iter().any(|it| it.0 == database));
+        let has_entry = !holders.is_empty();
         if matches!(
             (&asker, &question),
             (Asker::Peer(..), SetAsideQuestion::Find(_))
@@ -150,11 +152,24 @@ impl Host {
         }
         let (host, config) = (self.clone(), store_config(self, database));
         self.0.runtime.spawn_blocking(move || {
-            let folder = &host.0.set_aside;
+            let own = host.0.volumes.of(database);
+            holders.retain(|it| it.number != own.number);
             let answer = match question {
-                SetAsideQuestion::Find(wanted) => folder.find_pages(config, &wanted).into(),
+                SetAsideQuestion::Find(wanted) => {
+                    let mut found = own.set_aside.find_pages(config, &wanted);
+                    for volume in holders {
+                        let more = volume.set_aside.find_pages(config, &wanted);
+                        found.images.extend(more.images);
+                        found.has_read_error |= more.has_read_error;
+                    }
+                    found.into()
+                }
                 SetAsideQuestion::Read(path, pages) => {
                     let send = |it: Option<VerifiedPage>| Some(Bytes::copy_from_slice(it?.image()));
+                    let holder = holders
+                        .iter()
+                        .find(|it| it.set_aside.entries().iter().any(|it| it.1 == path));
+                    let folder = &holder.unwrap_or(&own).set_aside;
                     let read = folder.read_pages(config, &path, pages);
                     SetAsideAnswer::Read(
                         read.map(|it| (it.0, it.1.into_iter().map(send).collect())),

@@ -70,6 +70,7 @@ impl Rig {
             let settings = HostSettings {
                 level: 0,
                 restore: None,
+                retire_disk_after: Duration::MAX,
                 tidy_up: || (),
                 roster: roster.clone(),
                 identify_folder: Arc::new(|| Ok(candor_replica::DataFolderId(0))),
@@ -101,7 +102,13 @@ impl Rig {
                 listens_at: Box::new(|_| true),
             };
             tokio::spawn(applicant.run(coordinator.clone(), roster));
-            Host::start(settings, Arc::new(MemoryDisk::new()), listener, coordinator).unwrap()
+            let attach: crate::AttachDisk = Box::new(|_, _| {
+                (
+                    Arc::new(MemoryDisk::new()),
+                    Box::new(|_| Ok(candor_replica::DataFolderId(0))),
+                )
+            });
+            Host::start(settings, attach, listener, coordinator).unwrap()
         });
         // A first activation must hear from every copy, so it falls to the node in the middle.
         let handed_over = async {

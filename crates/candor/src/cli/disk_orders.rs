@@ -1,0 +1,159 @@
+//! `candor disk`.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use candor_admin_api::status::{ClusterStatus, CopyState};
+use candor_host::{DiskNumber, DiskReport, DiskState};
+use candor_process::say;
+use candor_replica::NodeId;
+use reqwest::Method;
+
+use super::client::Client;
+use super::words::count;
+
+const POLL_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each node's disks
+    List,
+    /// Use the disk that is mounted at `disk<K>` in the node's data_dir, and give it its share of copies
+    Add {
+        #[command(flatten)]
+        order: Order,
+        /// The disk that was there is gone for good. Its copies start anew on this one
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Move a disk's copies to the node's other disks, while mail flows
+    Retire(Order),
+}
+
+#[derive(clap::Args)]
+pub struct Order {
+    /// The node's number
+    #[arg(long, value_name = "I")]
+    node: u32,
+    /// The disk's number, from 1
+    #[arg(long, value_name = "K")]
+    disk: DiskNumber,
+    /// Show progress until the copies have moved. They go on if this is interrupted
+    #[arg(long)]
+    wait: bool,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        match self {
+            Self::List => list(client).await,
+            Self::Add {
+                order,
+                replace: false,
+            } => order.give(client, "add").await,
+            Self::Add { order, .. } => order.give(client, "replace").await,
+            Self::Retire(order) => order.give(client, "retire").await,
+        }
+    }
+}
+
+impl Order {
+    async fn give(self, client: &Client, verb: &str) -> anyhow::Result<()> {
+        let (node, disk) = (NodeId(self.node), self.disk);
+        let path = ["nodes", &node.to_string(), "disks", &disk.to_string(), verb];
+        client.change(Method::POST, &path, &()).await?;
+        say(format_args!(
+            "Node {node} has the order to {verb} disk {disk}."
+        ));
+        if !self.wait {
+            return Ok(());
+        }
+        let mut told = String::new();
+        loop {
+            let status = client.read(&["status"], &()).await?;
+            let (progress, is_done) = progress(&status, node, disk);
+            if progress != told {
+                say(&progress);
+                told = progress;
+            }
+            if is_done {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+    }
+}
+
+fn progress(status: &ClusterStatus, node: NodeId, disk: DiskNumber) -> (String, bool) {
+    let Some(own) = status.nodes.iter().find(|it| it.id == node && it.up) else {
+        return (
+            format!("Node {node} is down. It goes on when it is back."),
+            false,
+        );
+    };
+    let Some(disk) = own.disks.iter().find(|it| it.disk == disk) else {
+        return (only_disk(node), true);
+    };
+    let copies = status.databases.iter().flat_map(|it| &it.copies);
+    let unwell = copies.filter(|it| it.node == node && it.state != CopyState::Healthy);
+    let (line, unwell) = (describe(node, disk), unwell.count() as u64);
+    match unwell {
+        0 => (
+            line,
+            matches!(disk.state, DiskState::InUse | DiskState::Retired),
+        ),
+        _ => (
+            format!(
+                "{line} The node is catching up on {}.",
+                count(unwell, "database")
+            ),
+            false,
+        ),
+    }
+}
+
+async fn list(client: &Client) -> anyhow::Result<()> {
+    let status: ClusterStatus = client.read(&["status"], &()).await?;
+    for node in &status.nodes {
+        match (node.up, node.disks.as_slice()) {
+            (false, _) => say(format_args!("Node {} is down.", node.id)),
+            (true, []) => say(only_disk(node.id)),
+            (true, disks) => disks.iter().for_each(|it| say(describe(node.id, it))),
+        }
+    }
+    Ok(())
+}
+
+fn only_disk(node: NodeId) -> String {
+    format!("Node {node} has one disk, its data_dir.")
+}
+
+/// Also for `candor status`.
+pub fn describe(node: NodeId, disk: &DiskReport) -> String {
+    let state = match disk.state {
+        DiskState::InUse => "in use",
+        DiskState::Filling => "filling",
+        DiskState::Retiring => "retiring",
+        DiskState::Retired => "retired",
+    };
+    let held = count(disk.databases.len() as u64, "database");
+    let mut line = format!("Node {node}, disk {}: {state}, with {held}", disk.disk);
+    match (&disk.fault, disk.space) {
+        _ if disk.state == DiskState::Retired => {}
+        (Some(fault), _) => line += &format!(". ALARM: {fault}"),
+        (None, Some(it)) => {
+            line += &format!(
+                ", {} of {} free",
+                ByteSize(it.free_bytes),
+                ByteSize(it.total_bytes)
+            );
+        }
+        (None, None) => {}
+    }
+    line.extend(
+        disk.waits_for
+            .iter()
+            .map(|it| format!(". It waits for {it}")),
+    );
+    line + "."
+}

@@ -1,0 +1,58 @@
+//! What a node says of itself when another asks.
+
+use std::collections::BTreeMap;
+
+use candor_disk::{DatabaseId, ReadPath};
+use candor_mail::{Database, QuarantineReport};
+use candor_replica::{CopyStatus, SpaceReport};
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskReport, Host};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub build: candor_cluster::Build,
+    /// See [`Host::level`].
+    pub level: u64,
+    pub copies: BTreeMap<DatabaseId, CopyReport>,
+    /// Of the databases that are active here, and have lost pages.
+    pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
+    /// The paths of the files that this node keeps for an operator to look at.
+    pub set_aside: Vec<(DatabaseId, String)>,
+    pub read_path: ReadPath,
+    /// Absent if the disk does not tell its size.
+    pub space: Option<SpaceReport>,
+    /// Why it gives no vote on the coordinator's records.
+    pub no_vote: Option<String>,
+    /// Empty if the data folder is its only disk.
+    pub disks: Vec<DiskReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyReport {
+    Open(Box<CopyStatus>),
+    /// With the reason.
+    Closed(String),
+}
+
+impl Host {
+    pub(crate) fn own_report(&self) -> NodeReport {
+        let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
+        let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
+            let report = copy.inspect(Database::quarantine).ok()?;
+            (report.page_count > 0).then_some((id, report))
+        });
+        let disks = self.disk_reports();
+        NodeReport {
+            build: candor_cluster::Build::this().clone(),
+            level: self.level(),
+            quarantines: quarantines.collect(),
+            copies: copies.collect(),
+            set_aside: self.0.volumes.set_aside_entries(),
+            read_path: self.0.volumes.read_path(),
+            space: self.space_for_copies(&disks),
+            no_vote: self.why_no_vote(),
+            disks,
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Which disks a node has, and which of them holds each copy: `disks-a` and `disks-b` in its data folder.
+//!
+//! A copy is opened only where the manifest says, so a disk that returns cannot give the node a
+//! second one (I11). A node whose only disk is its data folder saves no manifest. Every call here blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use candor_disk::DatabaseId;
+use candor_process::files::replace_private;
+use candor_replica::DataFolderId;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::{DiskNumber, FIRST_DISK};
+
+const NAMES: [&str; 2] = ["disks-a", "disks-b"];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// Counts the changes. Zero if it was never saved.
+    pub generation: u64,
+    pub disks: BTreeMap<DiskNumber, DiskEntry>,
+    pub homes: BTreeMap<DatabaseId, Home>,
+    /// The files that copies left behind. They are deleted once their successors are whole.
+    pub old_copies: BTreeSet<(DatabaseId, DiskNumber)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct DiskEntry {
+    pub is_data_folder: bool,
+    /// The id in its owner file, once it has been claimed. No other folder passes for this disk.
+    pub folder: Option<DataFolderId>,
+    pub duty: Duty,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Duty {
+    #[default]
+    Serve,
+    /// It takes copies from the others until it has its share.
+    Fill,
+    Retire,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Home {
+    pub disk: DiskNumber,
+    /// Mixed into the disk's folder id, so that a copy is new even on a disk where it was before.
+    pub salt: u64,
+}
+
+impl DiskEntry {
+    pub fn path(&self, data_folder: &Path, number: DiskNumber) -> PathBuf {
+        match self.is_data_folder {
+            true => data_folder.to_owned(),
+            false => data_folder.join(format!("disk{number}")),
+        }
+    }
+}
+
+impl Manifest {
+    /// The later of the intact files. Without one, it goes by the folders that it finds.
+    pub fn load(data_folder: &Path) -> Self {
+        let read = |name| decode(&fs::read_to_string(data_folder.join(name)).ok()?);
+        let saved = NAMES.into_iter().filter_map(read);
+        (saved.max_by_key(|it| it.generation)).unwrap_or_else(|| Self::discover(data_folder))
+    }
+
+    fn discover(data_folder: &Path) -> Self {
+        let mut found = numbered(data_folder, "disk");
+        let is_data_folder =
+            !found.contains(&FIRST_DISK) || !numbered(data_folder, "db").is_empty();
+        let mut manifest = Self::default();
+        if is_data_folder {
+            let entry = DiskEntry::default();
+            found.retain(|&it| entry.path(data_folder, it).join("owner").exists());
+        }
+        (manifest.disks).extend(found.into_iter().map(|it| (it, DiskEntry::default())));
+        manifest.disks.entry(FIRST_DISK).or_default().is_data_folder = is_data_folder;
+        if !manifest.is_single() {
+            manifest.adopt_copies(data_folder);
+        }
+        manifest
+    }
+
+    /// Of two copies of a database it takes the one that was written last. A wrong choice is an old
+    /// disk under its own folder id, which catches up before it counts.
+    pub fn adopt_copies(&mut self, data_folder: &Path) {
+        let mut copies = BTreeSet::new();
+        for (&disk, entry) in &self.disks {
+            let path = entry.path(data_folder, disk);
+            for database in numbered(&path, "db") {
+                let log = fs::metadata(path.join(format!("db{database}/log")));
+                copies.insert((log.and_then(|it| it.modified()).ok(), database, disk));
+            }
+        }
+        for (_, database, disk) in copies {
+            (self.homes).insert(DatabaseId(database), Home { disk, salt: 0 });
+        }
+    }
+
+    /// Whether all copies lie in the data folder itself.
+    pub fn is_single(&self) -> bool {
+        self.disks.values().all(|it| it.is_data_folder)
+    }
+
+    /// The change stands once the first file has it. The second guards against a lost write.
+    pub fn save(&self, data_folder: &Path) -> io::Result<()> {
+        let body = serde_json::to_string(self)?;
+        let write = |name| replace_private(&data_folder.join(name), &with_checksum(&body));
+        write(NAMES[0])?;
+        if let Err(error) = write(NAMES[1]) {
+            tracing::warn!(%error, "cannot write the second list of this node's disks");
+        }
+        Ok(())
+    }
+
+    pub fn copies_on(&self, disk: DiskNumber) -> impl Iterator<Item = DatabaseId> {
+        (self.homes.iter()).filter_map(move |(&id, home)| (home.disk == disk).then_some(id))
+    }
+
+    pub fn set_duty(&mut self, disk: DiskNumber, duty: Duty) {
+        self.disks.entry(disk).and_modify(|it| it.duty = duty);
+    }
+}
+
+/// The numbers of the entries that are called `<prefix><number>`.
+pub(super) fn numbered(folder: &Path, prefix: &str) -> BTreeSet<u32> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let number = |it: fs::DirEntry| it.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
+    entries.filter_map(number).collect()
+}
+
+fn with_checksum(body: &str) -> String {
+    let checksum = XxHash3_64::oneshot(body.as_bytes());
+    format!("{body}\nchecksum {checksum:016x}\n")
+}
+
+fn decode(text: &str) -> Option<Manifest> {
+    let body = text.lines().next().filter(|it| with_checksum(it) == text)?;
+    serde_json::from_str(body).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder_with(paths: &[&str]) -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        for path in paths {
+            fs::create_dir_all(folder.path().join(path)).unwrap();
+        }
+        folder
+    }
+
+    #[test]
+    fn folders_that_an_operator_made_beside_the_copies_are_no_disks() {
+        let is_single = |paths| Manifest::load(folder_with(paths).path()).is_single();
+        assert!(is_single(&[]));
+        assert!(is_single(&["db0", "disk1/db3", "disk2"]));
+        assert!(!is_single(&["disk1", "disk2"]));
+    }
+
+    #[test]
+    fn either_file_may_be_stale_or_garbled() {
+        let (folder, database) = (folder_with(&["disk1/db0", "disk2"]), DatabaseId(0));
+        let mut manifest = Manifest::load(folder.path());
+        assert_eq!(manifest.homes[&database].disk, 1);
+        manifest.save(folder.path()).unwrap();
+        let stale = fs::read_to_string(folder.path().join(NAMES[0])).unwrap();
+        let garbled = stale.replace("\"generation\":0", "\"generation\":8");
+        manifest.generation += 1;
+        manifest.homes.insert(database, Home { disk: 2, salt: 7 });
+        for (name, text) in NAMES
+            .into_iter()
+            .flat_map(|it| [(it, &stale), (it, &garbled)])
+        {
+            manifest.save(folder.path()).unwrap();
+            fs::write(folder.path().join(name), text).unwrap();
+            assert_eq!(Manifest::load(folder.path()), manifest);
+        }
+    }
+}

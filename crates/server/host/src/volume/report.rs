@@ -1,0 +1,149 @@
+//! What a node says of each of its disks.
+
+use candor_disk::DatabaseId;
+use candor_replica::{RepairSettings, SpaceReport};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::Duty;
+use super::{DiskNumber, FIRST_DISK, Volume};
+use crate::{CopyReport, Host, NodeReport};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub disk: DiskNumber,
+    pub path: String,
+    pub state: DiskState,
+    pub databases: Vec<DatabaseId>,
+    /// Those that have left, and whose files stay until their new copies are whole.
+    pub old_copies: Vec<DatabaseId>,
+    /// The copy that is about to close, in order to leave.
+    pub leaving: Option<DatabaseId>,
+    pub space: Option<SpaceReport>,
+    /// Set if it is missing, fails or keeps lying.
+    pub fault: Option<String>,
+    /// What holds up its filling or retiring.
+    pub waits_for: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskState {
+    InUse,
+    Filling,
+    Retiring,
+    Retired,
+}
+
+impl NodeReport {
+    pub fn disk_of(&self, database: DatabaseId) -> Option<DiskNumber> {
+        if self.disks.is_empty() {
+            return self.copies.contains_key(&database).then_some(FIRST_DISK);
+        }
+        let holder = self
+            .disks
+            .iter()
+            .find(|it| it.databases.contains(&database));
+        holder.map(|it| it.disk)
+    }
+}
+
+impl DiskReport {
+    pub fn is_sound(&self) -> bool {
+        matches!(self.state, DiskState::InUse | DiskState::Filling) && self.fault.is_none()
+    }
+
+    pub fn takes_copies(&self) -> bool {
+        self.is_sound() && self.space.is_none_or(|it| it.spare_bytes > 0)
+    }
+}
+
+impl Host {
+    pub fn disk_of(&self, database: DatabaseId) -> DiskNumber {
+        self.0.volumes.of(database).number
+    }
+
+    pub fn repair_settings(&self) -> RepairSettings {
+        self.0.volumes.first().pacer.settings()
+    }
+
+    /// They hold for each disk, and may be changed at any time.
+    pub fn set_repair_settings(&self, settings: RepairSettings) {
+        self.0.volumes.each_pacer(|it| it.set(settings));
+    }
+
+    /// Empty if the data folder is the only disk.
+    pub(crate) fn disk_reports(&self) -> Vec<DiskReport> {
+        let volumes = &self.0.volumes;
+        let manifest = volumes.manifest.read().clone();
+        let leaving = *volumes.leaving.lock();
+        let describe = |&disk: &DiskNumber| {
+            let volume = volumes.get(disk);
+            let databases = Vec::from_iter(manifest.copies_on(disk));
+            let old = manifest.old_copies.iter().filter(|it| it.1 == disk);
+            let old_copies = Vec::from_iter(old.map(|it| it.0));
+            // A disk that has failed may never let its files be deleted.
+            let fault = self.fault_of(&volume);
+            let is_spare = |&id: &DatabaseId| fault.is_some() && self.has_whole_copy(id);
+            let is_empty = databases.is_empty() && old_copies.iter().all(is_spare);
+            let state = match manifest.disks[&disk].duty {
+                Duty::Serve => DiskState::InUse,
+                Duty::Fill => DiskState::Filling,
+                Duty::Retire if is_empty => DiskState::Retired,
+                Duty::Retire => DiskState::Retiring,
+            };
+            let is_busy = matches!(state, DiskState::Filling | DiskState::Retiring);
+            let obstacle = volume.obstacle.lock().clone();
+            DiskReport {
+                disk,
+                path: volume.path.display().to_string(),
+                state,
+                leaving: leaving.filter(|it| databases.contains(it)),
+                databases,
+                old_copies,
+                space: volume.pacer.space().report(),
+                fault,
+                waits_for: obstacle.filter(|_| is_busy),
+            }
+        };
+        let disks = manifest.disks.keys().filter(|_| !manifest.is_single());
+        disks.map(describe).collect()
+    }
+
+    /// That of the disk with the most room for another copy.
+    pub(crate) fn space_for_copies(&self, disks: &[DiskReport]) -> Option<SpaceReport> {
+        let open = disks.iter().filter(|it| it.takes_copies());
+        let best = open
+            .filter_map(|it| it.space)
+            .max_by_key(|it| it.spare_bytes);
+        best.or_else(|| {
+            let mut first = self.0.volumes.first().pacer.space().report()?;
+            if !disks.is_empty() {
+                first.spare_bytes = 0;
+            }
+            Some(first)
+        })
+    }
+
+    /// One copy that fails among others is no proof against the disk.
+    pub(super) fn fault_of(&self, volume: &Volume) -> Option<String> {
+        match volume.presence.borrow().clone() {
+            None => return Some("it has not answered yet".into()),
+            Some(Err(problem)) => return Some(problem),
+            Some(Ok(())) => {}
+        }
+        if volume.pacer.disk_keeps_lying(self.now().monotonic) {
+            return Some("it keeps lying".into());
+        }
+        let held = Vec::from_iter(self.0.volumes.manifest.read().copies_on(volume.number));
+        let mut trouble = None;
+        for copy in held.iter().filter_map(|it| self.0.copies.get(it)) {
+            trouble = Some(match copy.report() {
+                CopyReport::Open(status) => status.disk_trouble?,
+                CopyReport::Closed(why) => {
+                    volume.unopened.lock().contains(&copy.id).then_some(why)?
+                }
+            });
+        }
+        trouble.map(|it| format!("none of its copies works: {it}"))
+    }
+}

@@ -1,0 +1,40 @@
+# Several disks in a node
+
+## The problem
+
+A node had one data folder, one disk queue and one pacer. A server with four disks needed RAID, or four nodes in one rack. With links from
+`db<N>` to other disks, one liar was blamed on all, and an unmounted disk looked like lost files.
+
+## What was chosen
+
+A `Volume` for each disk, and a manifest in the data folder that names each disk's folder id and each copy's disk. The coordinator knows nothing of disks.
+To a database, a copy that changes disks is a replaced disk with a new folder id, which the model and the simulator already cover. So no rule of failover changed.
+The steps around that (`host/src/volume/departure.rs`) are tested only with real processes.
+
+The options below were weighed by reasoning. None of them was built or measured.
+
+| option | why not |
+|---|---|
+| Move a failed disk's copies to other nodes | A cluster of three has no other node |
+| Seed the new copy beside the old, and then swap | It keeps three copies throughout. But records, links and ackers name a copy by its node, so all would change |
+| Copy the files from disk to disk | It saves the network, but the copy is closed just as long, and a dead or lying disk needs seeding anyway |
+| List the disks in the config | `disk add` would need a restart, or would let the admin API name any path |
+| Keep the node's votes and placements on every disk | The node would outlive its system disk. But a start with some disks away could then take back a vote |
+
+A copy's folder id is its disk's, mixed with a number drawn at each change of disk. Without that, a copy that returned empty to an earlier disk would pass
+for the *former* folder, and escape the rule against two new ones.
+
+Bad pages and request times are gauged for each disk, so that a storm on one does not make the node a suspect. Slow log writes still count against the node:
+nothing else would take the actives off a disk that is slow by less than 2 s.
+
+## What failed
+
+The test in which all three nodes retire a disk at once, through a kill, found two faults in the first version.
+
+- A copy that had just restarted left its disk before it had caught up. It counted as broken, so its old files were kept for good. A copy on a sound disk now catches up first.
+- Copies closed when the other two reported being caught up, and then had to open again for want of a serving active. The other passive had only just
+  returned. Now the active must list it as an acker first.
+
+## Not done
+
+The small files (owner, layout, members, votes, placements, the manifest itself) still bypass `Disk`, so neither the fault injector nor the simulator reaches them.
