@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use crate::handshakes::Handshakes;
-use crate::material::{Material, provider};
+use crate::material::{Material, accepting_provider};
 use crate::reload::Loaded;
 use crate::{PairFiles, Reload, TlsError};
 
@@ -82,7 +82,7 @@ impl Acceptor {
 }
 
 pub fn open_to_all(pair: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
-    let config = ServerConfig::builder_with_provider(provider())
+    let config = ServerConfig::builder_with_provider(accepting_provider())
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
         .with_no_client_auth()

@@ -22,7 +22,7 @@ pub struct Issued {
 impl Authority {
     /// A new CA, for [`Authority::load`].
     pub fn generate(title: &str, valid: Range<SystemTime>) -> Result<Issued, TlsError> {
-        let (mut params, key) = (params(title, Vec::new(), valid)?, KeyPair::generate()?);
+        let (mut params, key) = (params(title, Vec::new(), valid)?, new_key()?);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Ok(Issued {
@@ -46,7 +46,7 @@ impl Authority {
         names: Vec<String>,
         valid: Range<SystemTime>,
     ) -> Result<Issued, TlsError> {
-        let (mut params, key) = (params(title, names, valid)?, KeyPair::generate()?);
+        let (mut params, key) = (params(title, names, valid)?, new_key()?);
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -59,6 +59,10 @@ impl Authority {
             key: key.serialize_pem(),
         })
     }
+}
+
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(

@@ -32,7 +32,19 @@ pub struct Material(BTreeMap<PathBuf, Vec<u8>>);
     reason = "ring has no post-quantum exchange, but needs only a C compiler"
 )]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    Arc::new(CryptoProvider {
+        // A client guesses the first, and a wrong guess costs a round trip.
+        kx_groups: vec![X25519, SECP256R1, SECP384R1],
+        ..rustls::crypto::ring::default_provider()
+    })
+}
+
+/// Without P-384, which rustls would choose whatever the order, at three times the cost.
+pub fn accepting_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    (provider.kx_groups).retain(|it| it.name() != rustls::NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 impl Material {

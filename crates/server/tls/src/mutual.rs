@@ -15,7 +15,7 @@ use tokio_rustls::TlsStream;
 
 use crate::acceptor::open_to_all;
 use crate::connector::{connect, dateless_client};
-use crate::material::{Material, provider};
+use crate::material::{Material, accepting_provider};
 use crate::reload::Loaded;
 use crate::{Acceptor, PairFiles, Reload, TlsError, dateless};
 
@@ -111,7 +111,7 @@ impl Configs {
         // Resumed sessions would bring the wall clock back in, and links are made seldom.
         let mut dialling = dateless_client(roots).with_client_cert_resolver(pair.clone());
         dialling.resumption = Resumption::disabled();
-        let mut accepting = ServerConfig::builder_with_provider(provider())
+        let mut accepting = ServerConfig::builder_with_provider(accepting_provider())
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
             .with_client_cert_verifier(clients)

@@ -59,6 +59,19 @@ impl Site {
 }
 
 #[tokio::test]
+async fn keys_are_on_p256_and_are_exchanged_by_x25519() {
+    let site = Site::new();
+    let key = rcgen::KeyPair::from_pem(&site.issue("first.test").key).unwrap();
+    assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    let connector = Connector::load(site.ca.certificate.clone(), None).unwrap();
+    let ((near, far), acceptor) = (duplex(1 << 16), site.acceptor());
+    let (_, accepted) =
+        tokio::try_join!(connector.connect("first.test", near), acceptor.accept(far)).unwrap();
+    let group = accepted.get_ref().1.negotiated_key_exchange_group();
+    assert_eq!(group.unwrap().name(), rustls::NamedGroup::X25519);
+}
+
+#[tokio::test]
 async fn a_server_is_taken_only_for_its_own_name_and_from_the_right_ca() {
     let site = Site::new();
     let acceptor = site.acceptor();
