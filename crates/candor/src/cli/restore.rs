@@ -153,8 +153,6 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         }
         let (archived, at) = (archived_identity(history, database), options.at);
         let at = at.unwrap_or(UnixMs::LATEST);
-        let its_level = super::restored_level::find(history, database, at).await?;
-        level = its_level.max(level);
         let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
         match restored.await {
             Ok(restored) => tell(database, &restored),
@@ -163,6 +161,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             }
             Err(error) => bail!("{error}. Nothing was restored"),
         }
+        level = super::restored_level::find(disks[0], config)?.max(level);
     }
     for node in &layout.nodes {
         DataFolder::raise_level(&dir.join(format!("node{node}/data")), level)?;
