@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .imap import Imap
 from .lmtp import Lmtp
-from .system import claim_ports, is_running, process_state, wait_until
+from .system import ProcessId, claim_ports, is_running, process_state, wait_until
 
 CANDOR = os.environ.get("CANDOR") or str(Path(__file__).parents[2] / "target/release/candor")
 PASSWORD = "correct-horse"
@@ -37,6 +37,14 @@ class Node:
         self.process = None
         self.signalled_at = None
         self.up = True
+
+    @property
+    def pid(self) -> ProcessId | None:
+        return self._pid
+
+    @pid.setter
+    def pid(self, pid: int | None) -> None:
+        self._pid = pid if pid is None or isinstance(pid, ProcessId) else ProcessId(pid)
 
     def lmtp(self, **options):
         return Lmtp(self.entry["lmtp"], **options)

@@ -64,15 +64,29 @@ def in_parallel(function, items):
         return list(pool.map(function, items))
 
 
+def stat_fields(pid: int) -> list[bytes]:
+    """Those after the name. None are left of a process that has gone."""
+    try:
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            return file.read(4096).rsplit(b") ", 1)[1].split()
+    except OSError:
+        return []
+
+
+class ProcessId(int):
+    """Names one process. A busy machine soon gives a dead one's number to another test's."""
+
+    def __init__(self, pid: int) -> None:
+        self.start_time = stat_fields(pid)[19:20]
+
+
 def process_state(pid):
     """The state letter and the number of threads.
 
     It takes few system calls, since each one queues behind the load's threads for the interpreter.
     """
-    try:
-        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-            fields = file.read(4096).rsplit(b") ", 1)[1].split()
-    except OSError:
+    fields = stat_fields(pid)
+    if not fields or (isinstance(pid, ProcessId) and fields[19:20] != pid.start_time):
         return "X", 0
     return fields[0].decode(), int(fields[17])
 
