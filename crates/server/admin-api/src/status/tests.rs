@@ -111,7 +111,7 @@ fn a_sound_database_has_the_published_shape() {
                    "verified_to": null, "sweeping": false, "disk_lies": false,
                    "pages_unconfirmed": 0, "pages_rejected": 0,
                    "kept_log_bytes": 0, "kept_log_alarm": null,
-                   "diverged": false, "set_aside": []},
+                   "diverged": false, "set_aside": [], "disk": 1},
         "quarantined_mailboxes": 0,
     });
     assert_eq!(found, expected);
