@@ -32,6 +32,9 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Storms](storms.md) | Readers first, and the rest paced |
 | [Late reads](hedged-reads.md) | A peer is asked too |
 | [The archive's layout](archive.md) | An index for each range of pages, shared between sets |
+| [The map in chunks](map-chunks.md) | Runs, with a digest and a newest position for each chunk |
+| [Several disks](several-disks.md) | One volume for each |
+| [Restoring a fleet](restoring-a-fleet.md) | A database's first node reads it once, and writes all three copies |
 
 ## Replication
 
@@ -58,6 +61,12 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [TLS between nodes](tls.md) | Dates are ignored |
 | [Name servers and log readers](name-servers-and-log-readers.md) | Nothing waits for either |
 | [What no design keeps](what-no-design-keeps.md) | The arguments behind the fault model |
+| [Rolling upgrades](rolling-upgrades.md) | A level that only `upgrade finish` raises |
+| [Clean stops](clean-stops.md) | The active leaves word of its log's end |
+| [Reads in one round trip](reads-in-one-round-trip.md) | The asker fetches the acker's word itself |
+| [The bulk seed](bulk-seed.md) | Apart from repair, and from all peers |
+| [Moving slots](moving-slots.md) | Key by key, and the receipts stay |
+| [A fleet on a small etcd](a-fleet-on-a-small-etcd.md) | One batched queue a node |
 
 ## Mail
 
@@ -88,6 +97,11 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Logins](logins.md) | A pool, a cache and a throttle |
 | [One hash for the cluster](one-hash-for-the-cluster.md) | Two keepers for each |
 | [LDAP, tokens and Postfix](other-ways-to-log-in.md) | An outage is "try again" |
+| [The head page](head-page.md) | Changes go to one page, and spill in batches |
+| [Flags as runs](flags-as-runs.md) | Runs of UIDs, apart from the entries |
+| [Beside a long change](beside-a-long-change.md) | Deliveries and other folders go on |
+| [Summaries](summaries.md) | Derived data, made after the first command that needs it |
+| [Pipelined commands](pipelined-commands.md) | A run of one kind shares a call |
 
 ## Load and cost
 
