@@ -97,12 +97,16 @@ async fn serve(
     };
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
     let scrubbed = mounts.clone();
-    let settings = config.clone();
-    let restore = tokio::task::spawn_blocking(move || restore_source(&settings)).await??;
     // Its clones learn together of databases that are added.
     let (layout, path) = (config.cluster.layout(), folder.path.clone());
-    let members = tokio::task::spawn_blocking(move || DataFolder::load_members(&path)).await?;
-    layout.added.learn(&members.added_databases);
+    let members = tokio::task::spawn_blocking(move || DataFolder::load_members(&path));
+    // If the read hangs, the overseer learns of them later.
+    if let Ok(members) = tokio::time::timeout(EARLY_CHECK_TIMEOUT, members).await {
+        layout.added.learn(&members?.added_databases);
+    }
+    let (settings, learner) = (config.clone(), layout.clone());
+    let restore =
+        tokio::task::spawn_blocking(move || restore_source(&settings, &learner)).await??;
     let parts = (
         config.clone(),
         layout.clone(),
@@ -205,10 +209,14 @@ async fn serve(
     }
 }
 
-fn restore_source(config: &Config) -> anyhow::Result<Option<RestoreSource>> {
+fn restore_source(
+    config: &Config,
+    layout: &candor_cluster::Layout,
+) -> anyhow::Result<Option<RestoreSource>> {
     let Some(plan) = RestorePlan::load(&config.data_dir, config.cluster.keys.cluster_id)? else {
         return Ok(None);
     };
+    layout.added.learn(&plan.added_databases);
     let mut members = DataFolder::load_members(&config.data_dir);
     if members.added_databases.len() < plan.added_databases.len() {
         members.added_databases = plan.added_databases;
