@@ -194,6 +194,7 @@ pub(super) async fn remove(
     // A node that removes itself hears of it from the coordinator, most often after this answer.
     if node != host.me() {
         admin.overseer.learn(&orders.members);
+        admin.overseer.await_saved_removal(node).await;
     }
     Ok(Json(orders))
 }

@@ -18,6 +18,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const READ_PATIENCE: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Overseer {
     pub fn membership(&self) -> Membership {
@@ -75,6 +76,12 @@ impl Overseer {
             (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
             has_changed
         });
+    }
+
+    /// `candor dev` finds its nodes in their folders. A disk that hangs is not waited for.
+    pub async fn await_saved_removal(&self, node: NodeId) {
+        let mut saved = self.0.saved_removals.subscribe();
+        _ = timeout(SAVE_TIMEOUT, saved.wait_for(|it| it.contains(&node))).await;
     }
 
     /// Ends, with the reason, if this node is removed.
@@ -141,6 +148,7 @@ impl Overseer {
                 }
                 saved = known;
             }
+            self.0.saved_removals.send_replace(saved.removed.clone());
             (changes.changed().await).expect("`self` has the sender");
         }
     }
