@@ -97,11 +97,9 @@ pub(super) async fn run(
     let Switchover { to } = parse_body(&body)?;
     let look = async || (Survey::of_database(host, database).await).describe(host, database);
     let (mut status, to) = await_successor(host, database, to).await?;
-    if status.active == Some(to) {
-        record_preference(host, database, to).await?;
-        return Ok(Json(look().await));
+    if status.active != Some(to) {
+        await_recovery(host, to).await?;
     }
-    await_recovery(host, to).await?;
     let (started, mut next_ask) = (Instant::now(), Instant::now());
     while status.active != Some(to) {
         if started.elapsed() > SWITCHOVER_TIMEOUT {
@@ -114,7 +112,9 @@ pub(super) async fn run(
         tokio::time::sleep(POLL).await;
         status = look().await;
     }
-    Ok(Json(status))
+    // It may have become the active for a reason of its own, which records no preference.
+    record_preference(host, database, to).await?;
+    Ok(Json(look().await))
 }
 
 /// Refuses at once only for a reason that cannot pass by itself.
