@@ -236,8 +236,9 @@ impl LinkHandler for Host {
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);
         if self.0.links.may_doze() {
+            let by = self.me();
             for &peer in self.nodes().iter() {
-                self.send(peer, Frame::Missing(node));
+                self.send(peer, Frame::Missing { node, by });
             }
         }
     }
@@ -297,8 +298,9 @@ impl LinkHandler for Host {
                     self.hear_of_health(node, message);
                     None
                 }
-                Ok(Frame::Missing(missing)) => {
-                    self.send(missing, Frame::Missing(missing));
+                Ok(Frame::Missing { by, .. }) if by == self.me() => None,
+                Ok(frame @ Frame::Missing { node: missing, by }) => {
+                    self.send(if missing == self.me() { by } else { missing }, frame);
                     None
                 }
                 Ok(Frame::ResponsesLost) => {

@@ -43,8 +43,12 @@ pub(crate) enum Frame {
     NotRestored(DatabaseId, NotRestored),
     Polls(Vec<(DatabaseId, Poll)>),
     Votes(Vec<(DatabaseId, Vote)>),
-    /// The sender has lost its link to that node. Passing this on to it wakes the link, if that dozes.
-    Missing(NodeId),
+    /// `by` has lost its link to `node`. This goes through every other node to `node`, and from there
+    /// back to `by`. So it wakes each link that may have failed too, and the far end of the lost one.
+    Missing {
+        node: NodeId,
+        by: NodeId,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +120,7 @@ impl Frame {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
             Self::Replica(..)
-            | Self::Missing(_)
+            | Self::Missing { .. }
             | Self::Health(_)
             | Self::Polls(_)
             | Self::Votes(_) => Lane::Log,
@@ -132,7 +136,7 @@ impl Frame {
         matches!(
             self,
             Self::Respond(..)
-                | Self::Missing(_)
+                | Self::Missing { .. }
                 | Self::ResponsesLost
                 | Self::Word(..)
                 | Self::Health(_)
