@@ -11,6 +11,8 @@ use candor_mail::SlotRange;
 
 use super::archive::archived_identity;
 
+const SAMPLED_DATABASES: u32 = 3;
+
 pub struct RestoredGrowth {
     /// For each data folder, which is how the new cluster learns of them.
     pub members: Membership,
@@ -28,7 +30,8 @@ pub async fn plan(
     let mut count = history.database_count().await?;
     let (mut empty, mut needed) = (BTreeSet::new(), BTreeSet::new());
     let mut database = DatabaseId(0);
-    while count > layout.databases && database.0 < count {
+    let has_grown = count > layout.databases || has_tables(history, layout, at).await;
+    while has_grown && database.0 < count {
         let identity = archived_identity(history, database);
         let table = match history.snapshot(database, identity, at).await {
             Err(ArchiveError::NoRestorePoint { .. }) if database.0 >= layout.databases => {
@@ -70,4 +73,18 @@ pub async fn plan(
     };
     layout.added.learn(&members.added_databases);
     Ok(RestoredGrowth { members, empty })
+}
+
+/// The archive may lack every added database. But each of the first ones got a table before the growth.
+async fn has_tables(history: &History, layout: &Layout, at: UnixMs) -> bool {
+    for database in (0..layout.databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
+        let identity = archived_identity(history, database);
+        // Restoring one that cannot be read tells what is wrong.
+        if let Ok(snapshot) = history.snapshot(database, identity, at).await
+            && let Ok(table) = slot_table(snapshot).await
+        {
+            return table.is_some();
+        }
+    }
+    false
 }

@@ -191,21 +191,15 @@ impl Command {
 }
 
 async fn list(client: &Client) -> anyhow::Result<()> {
-    let mut cursor = Cursor {
-        after: None,
-        database: None,
-    };
+    let mut cursor = Cursor { after: None };
     loop {
-        let UserPage {
-            mut users,
-            database,
-        } = client.read(&["users"], &cursor).await?;
+        let UserPage { mut users } = client.read(&["users"], &cursor).await?;
         let text: String = users.iter().map(|user| format!("{user}\n")).collect();
         match io::stdout().write_all(text.as_bytes()) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
             written => written?,
         }
-        (cursor.after, cursor.database) = (users.pop(), database);
+        cursor.after = users.pop();
         if cursor.after.is_none() {
             return Ok(());
         }

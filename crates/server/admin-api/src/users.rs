@@ -62,17 +62,12 @@ pub struct User {
 pub struct Cursor {
     /// The last address of the previous page.
     pub after: Option<Address>,
-    /// That of the previous page. Its last account may have moved since.
-    pub database: Option<u32>,
 }
 
-/// By database, then by address. An empty page is the end.
+/// By first database, then by address. An empty page is the end.
 #[derive(Serialize, Deserialize)]
 pub struct UserPage {
     pub users: Vec<Address>,
-    /// Absent in a cluster that has never grown.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub database: Option<u32>,
 }
 
 impl Admin {
@@ -82,16 +77,6 @@ impl Admin {
         change: Change,
     ) -> Result<Answer, Refusal> {
         self.service.ask(account, Operation::Change(change)).await
-    }
-
-    /// The address's database. This node's own guess may be out of date.
-    async fn locate(&self, address: &Address) -> Result<DatabaseId, Refusal> {
-        if self.host().layout().added.count() > 0 {
-            self.service
-                .ask(address, Operation::Query(Query::Quarantined))
-                .await?;
-        }
-        Ok(self.host().database_of(address))
     }
 
     pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
@@ -141,27 +126,10 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<StatusCode,
 
 pub(super) async fn list(
     State(admin): Shared,
-    extract::Query(Cursor {
-        mut after,
-        database,
-    }): extract::Query<Cursor>,
+    extract::Query(Cursor { after }): extract::Query<Cursor>,
 ) -> Result<Json<UserPage>, ApiError> {
-    let host = admin.host();
-    let first = match (database, &after) {
-        (None, Some(last)) => admin.locate(last).await?.0,
-        _ => database.unwrap_or(0),
-    };
-    for database in (first..host.layout().database_count()).map(DatabaseId) {
-        let users = host.accounts(database, after.take()).await?;
-        if !users.is_empty() {
-            let database = (host.layout().added.count() > 0).then_some(database.0);
-            return Ok(Json(UserPage { users, database }));
-        }
-    }
-    Ok(Json(UserPage {
-        users: Vec::new(),
-        database: None,
-    }))
+    let users = crate::growth::listing::accounts_after(admin.host(), after).await?;
+    Ok(Json(UserPage { users }))
 }
 
 pub(super) async fn show(

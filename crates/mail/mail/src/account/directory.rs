@@ -7,14 +7,21 @@ use candor_tree::{KeyRange, Tree};
 
 use crate::job::{Result, Stop};
 use crate::schema::{Listing, records};
-use crate::{Address, Incarnation, Refusal, Request};
+use crate::{Address, Incarnation, MAX_LISTED_ACCOUNTS, Refusal, Request};
 
 pub(crate) const TREE: Tree = Tree::fixed(0);
-const MAX_LISTED: usize = 1000;
 
 impl Listing {
     pub fn end_sessions(&mut self) {
         self.password_changes = self.password_changes.wrapping_add(1);
+    }
+
+    /// The same in every database that the account has been in.
+    pub fn first_incarnation(&self) -> Incarnation {
+        Incarnation {
+            timeline: self.timeline,
+            ..self.incarnation(self.timeline)
+        }
     }
 
     pub fn incarnation(&self, timeline: Epoch) -> Incarnation {
@@ -81,14 +88,22 @@ pub(crate) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()
 
 /// It leaves out the accounts of slots that are arriving or have left.
 pub(crate) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result<Vec<Address>> {
+    let is_own = crate::handover::table::own_accounts(pages)?;
+    list_where(pages, after, is_own)
+}
+
+pub(crate) fn list_where(
+    pages: &mut dyn ReadPages,
+    after: Option<&Address>,
+    is_wanted: impl Fn(&Address) -> bool,
+) -> Result<Vec<Address>> {
     let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
     let range = KeyRange::new((start, Bound::Unbounded));
-    let is_own = crate::handover::table::own_accounts(pages)?;
     let (mut cursor, mut found) = (TREE.forward(range), Vec::new());
-    while found.len() < MAX_LISTED
+    while found.len() < MAX_LISTED_ACCOUNTS
         && let Some((key, _)) = cursor.next(pages)?
     {
-        found.extend(Some(parse_key(key)?).filter(&is_own));
+        found.extend(Some(parse_key(key)?).filter(&is_wanted));
     }
     Ok(found)
 }

@@ -11,6 +11,7 @@ use super::{Change, Operation, Query, Request};
 pub const MAX_COPIED_ROWS: usize = 256;
 /// In one [`HandoverStep::Purge`] or [`Import::Discard`].
 pub const MAX_PURGED_ACCOUNTS: usize = 32;
+pub const MAX_LISTED_ACCOUNTS: usize = 1000;
 
 /// It reads accounts whether or not the database serves their slots. Each names its [`Exported`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +28,12 @@ pub enum Export {
     Rows { address: Address, keys: Vec<Bytes> },
     /// `UsedIds`.
     UsedIds,
+    /// `Served`: the next few accounts of the first of these slots. Unlike the others, it is
+    /// refused unless the database serves the very first.
+    Served {
+        slots: SlotRange,
+        after: Option<Address>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +51,11 @@ pub enum Exported {
     /// `None` for a key that is gone.
     Rows(Vec<Option<(Bytes, RowVersion)>>),
     UsedIds(UsedIds),
+    /// Of the slots up to `last_slot`. They have no more, if these are under [`MAX_LISTED_ACCOUNTS`].
+    Served {
+        found: Vec<Address>,
+        last_slot: u16,
+    },
 }
 
 /// In one database, a key holds the same bytes for as long as this is the same.
@@ -122,7 +134,9 @@ impl Exported {
         match self {
             Self::Rows(rows) => rows.iter().flatten().map(|it| it.0.len()).sum(),
             Self::Outline { rows, .. } => rows.iter().map(|it| size_of_val(it) + it.0.len()).sum(),
-            Self::Addresses { found, .. } => found.iter().map(|it| it.as_str().len()).sum(),
+            Self::Addresses { found, .. } | Self::Served { found, .. } => {
+                found.iter().map(|it| it.as_str().len()).sum()
+            }
             Self::UsedIds(_) => 0,
         }
     }

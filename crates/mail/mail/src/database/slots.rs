@@ -65,12 +65,19 @@ impl KnownSlots {
     }
 
     fn judge(&self, request: &Request, now: Tenure) -> Verdict {
+        let lists_own_accounts = matches!(
+            request.operation,
+            Operation::Query(Query::Export(Export::Served { .. }))
+        );
         let table = match &self.table {
             None if self.read_with == Some(false) => return Verdict::Served,
-            _ if request.is_about_database() => return Verdict::Served,
+            _ if request.is_about_database() && !lists_own_accounts => return Verdict::Served,
             Some(table) if table.is_settled(now.timeline, now.skips) => table,
             _ => return Verdict::Unsettled,
         };
+        if lists_own_accounts {
+            return Verdict::Served;
+        }
         let created = match &request.operation {
             Operation::Change(Change::CreateAccounts(new)) => &new[..],
             _ => &[],

@@ -16,6 +16,7 @@ use crate::account::graveyard::TREE;
 use crate::account::{directory, disk_space};
 use crate::folder::flag_runs::{self, RUNS_LEVEL};
 use crate::folder::rows::Rows;
+use crate::handover::table;
 use crate::job::Result;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
@@ -80,6 +81,13 @@ pub(crate) fn step(
     };
     if !level::allows(pages, RUNS_LEVEL)? {
         return Ok(Progress::Done);
+    }
+    // The walk would pass over accounts that have been adopted, and are not served yet.
+    if unless_damaged(table::read(pages))?
+        .flatten()
+        .is_some_and(|it| it.inflow.is_some())
+    {
+        return Ok(Progress::More);
     }
     disk_space::require_for_entries(pages, STEP_BYTES)?;
     let addresses = directory::list(pages, walk.after.as_ref())?;

@@ -17,7 +17,7 @@ use crate::schema::records::Stored;
 use crate::schema::{Former, keys, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Export, Exported, FolderId, MAX_COPIED_ROWS};
-use crate::{RowVersion, SlotRange, UsedIds};
+use crate::{Refusal, RowVersion, Slot, SlotRange, UsedIds};
 
 const MAX_SCANNED_KEYS: usize = 1024;
 /// In the first part of an outline. Most often its head shows that the rest is not needed.
@@ -38,7 +38,9 @@ impl Unversioned {
         let rows = match &mut self.answer {
             Exported::Outline { rows, .. } => Vec::from_iter(rows),
             Exported::Rows(rows) => rows.iter_mut().flatten().collect(),
-            Exported::Addresses { .. } | Exported::UsedIds(_) => Vec::new(),
+            Exported::Addresses { .. } | Exported::UsedIds(_) | Exported::Served { .. } => {
+                Vec::new()
+            }
         };
         for ((_, version), pages) in rows.into_iter().zip(self.pages) {
             for Lsn { epoch, position } in pages.into_iter().map(&version_of) {
@@ -69,6 +71,7 @@ pub(crate) fn query(pages: &mut dyn ReadPages, export: &Export, now: Time) -> Re
             Some(tree) => rows(pages, tree, keys, &mut outside)?,
             None => vec![None; keys.len().min(MAX_COPIED_ROWS)],
         }),
+        Export::Served { slots, after } => served(pages, *slots, after.as_ref())?,
         Export::UsedIds => {
             let highest = graveyard::highest_folder(pages)?.0;
             Exported::UsedIds(UsedIds {
@@ -105,6 +108,25 @@ fn addresses(
     let next = found.get(MAX_SCANNED_KEYS - 1).cloned();
     found.retain(|it| slots.iter().any(|slots| slots.contains(it.slot())));
     Ok(Exported::Addresses { found, next })
+}
+
+fn served(
+    pages: &mut dyn ReadPages,
+    mut slots: SlotRange,
+    after: Option<&Address>,
+) -> Result<Exported> {
+    if let Some(table) = super::table::read(pages)? {
+        let Some((own, _)) = table.within(slots).take_while(|it| it.1.is_own()).last() else {
+            let (slots, state) = table.find(Slot(slots.first));
+            let to = state.handover.map(|it| it.owner);
+            return Err(Refusal::Moved { slots, to }.into());
+        };
+        slots.last = own.last;
+    }
+    Ok(Exported::Served {
+        found: directory::list_where(pages, after, |it| slots.contains(it.slot()))?,
+        last_slot: slots.last,
+    })
 }
 
 fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<AccountHead> {

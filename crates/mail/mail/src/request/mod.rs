@@ -49,7 +49,7 @@ pub(crate) fn query(
         }
         Query::FirstIncarnation => {
             let listing = directory::require(pages, address)?;
-            let incarnation = listing.incarnation(listing.timeline);
+            let incarnation = listing.first_incarnation();
             Answer::Account(listing.account, incarnation)
         }
         Query::Access => {

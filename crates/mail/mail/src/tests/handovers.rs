@@ -9,7 +9,10 @@ use candor_tree::{KeyRange, Tree};
 
 use super::hidden::{hiding, listed};
 use super::support::*;
-use crate::handover::export;
+use crate::folder::conversion;
+use crate::handover::{export, table};
+use crate::job::Stride;
+use crate::job::meter::Meter;
 use crate::schema::records;
 use crate::testing::trio::Trio;
 use crate::*;
@@ -269,4 +272,44 @@ fn a_target_refuses_a_second_inflow_until_the_first_is_cancelled() {
     assert_eq!(target.change(BOB, receive()), Err(Refusal::StaleHandover));
     target.must(BOB, order(SlotOrder::Cancel(ATTEMPT)));
     target.must(BOB, receive());
+}
+
+#[test]
+fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_opened() {
+    let (mut source, mut target) = (Lone::new(CACHE_BYTES), Lone::receiving());
+    source.cluster_level = Some(2);
+    source.must(ANN, create_accounts([ANN]));
+    source.must(ANN, append(message(10)));
+    source.copy_ann_to(&mut target);
+    let convert = |lone: &mut Lone| {
+        for _ in 0..10 {
+            lone.write(|pages| {
+                let meter = &mut Meter::with_stride(pages, Stride::USUAL);
+                conversion::step(meter, &|_| false, &mut None)
+            })
+            .unwrap();
+        }
+        lone.folder_states(ANN).iter().all(|it| it.is_converted())
+    };
+    assert!(!convert(&mut target));
+
+    let known = target.read(|pages| table::read(pages)).unwrap().unwrap();
+    let (attempt, writes) = (ATTEMPT, known.inflow.unwrap().writes);
+    let handover = Handover {
+        number: 1,
+        owner: DatabaseId(0),
+        timeline: Epoch(0),
+        skips: 0,
+        attempt,
+        writes,
+    };
+    target.must(
+        BOB,
+        order(SlotOrder::Open {
+            handover,
+            attempt,
+            writes,
+        }),
+    );
+    assert!(convert(&mut target));
 }

@@ -3,6 +3,7 @@
 pub mod archived;
 mod databases;
 pub(crate) mod duties;
+pub(crate) mod listing;
 
 use std::time::Duration;
 

@@ -114,8 +114,7 @@ async fn restore(
                    Is the folder the same on every node?";
         return Err(ApiError::Archive(why.to_owned()));
     }
-    let timeline = snapshot.timeline();
-    let pages = Offline::new(timeline);
+    let pages = Offline::new(snapshot.timeline());
     let mut then = Reader::Then(Box::new((snapshot, pages)), &user);
     let (account, was) = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(account, was)) => (account, was),
@@ -126,6 +125,11 @@ async fn restore(
         }
         Err(error) => return Err(error),
     };
+    // An account that has moved is not in its database's timeline.
+    let Answer::Account(_, incarnation) = then.ask(Query::Account).await? else {
+        return Err(reader::unexpected());
+    };
+    let timeline = incarnation.timeline();
     let old = then.inventory().await?;
     let locked = Account {
         password_hash: EXTERNAL.into(),
