@@ -187,9 +187,20 @@ fn render(report: &ForceReport) -> String {
         let evidence = done.evidence.iter();
         lines.extend(evidence.map(|(node, path)| format!("  Node {node} has kept {path}")));
         lines.push(format!(
-            "Database {id} is online on node {}, in epoch {}.",
-            done.active, done.epoch
+            "Database {id} is {} on node {}, in epoch {}.",
+            if done.awaits_others {
+                "active"
+            } else {
+                "online"
+            },
+            done.active,
+            done.epoch
         ));
+        if done.awaits_others {
+            lines.push(
+                "The cluster has grown, so it serves only once no other database waits.".into(),
+            );
+        }
         lines.push(super::doubt::ADVICE.to_owned());
     }
     lines.join("\n") + "\n"

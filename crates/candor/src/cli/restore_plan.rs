@@ -68,9 +68,13 @@ pub fn save(plan: &RestorePlan, folder: &Path) -> anyhow::Result<()> {
     let file = folder.join(RestorePlan::FILE);
     files::replace_private(&file, &serde_json::to_string_pretty(plan)?)
         .with_context(|| format!("cannot write {}", file.display()))?;
+    let what = match plan.added_databases.is_empty() {
+        true => "it is",
+        false => "all are",
+    };
     say(format_args!(
         "Before a node's first start, copy {} into its data_dir.\n\
-         Each database takes mail as soon as it is restored: see `candor status`.\n{}",
+         Each database takes mail as soon as {what} restored: see `candor status`.\n{}",
         file.display(),
         super::doubt::ADVICE
     ));

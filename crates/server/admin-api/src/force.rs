@@ -47,6 +47,9 @@ pub struct Activated {
     pub epoch: Epoch,
     /// Where each node has kept what its copy held beyond the kept log.
     pub evidence: Vec<(NodeId, String)>,
+    /// It has yet to compare its slots with every other database's.
+    #[serde(default)]
+    pub awaits_others: bool,
 }
 
 pub(super) async fn run(
@@ -127,6 +130,7 @@ async fn activate(
                 active,
                 epoch,
                 evidence,
+                awaits_others: host.layout().added.count() > 0,
             });
         }
         tokio::time::sleep(POLL_EVERY).await;

@@ -155,7 +155,9 @@ impl Admin {
         let (host, layout) = (self.host(), self.host().layout());
         let nodes = host.nodes();
         let survey = Survey::take(host, &nodes).await;
-        let databases = layout.database_ids().map(|id| survey.describe(host, id));
+        let databases = layout
+            .database_ids()
+            .map(|id| survey.describe_service(host, id));
         let draining = self.coordinator.seen_orders().borrow().draining.clone();
         let mut suspects = host.suspects();
         ClusterStatus {

@@ -43,7 +43,11 @@ async fn database(
     Path(id): Path<u32>,
 ) -> Result<Json<DatabaseStatus>, ApiError> {
     let (host, id) = (admin.host(), admin.database(id)?);
-    Ok(Json(Survey::of_database(host, id).await.describe(host, id)))
+    Ok(Json(
+        Survey::of_database(host, id)
+            .await
+            .describe_service(host, id),
+    ))
 }
 
 /// However many ask, they share one survey.

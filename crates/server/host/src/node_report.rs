@@ -26,6 +26,8 @@ pub struct NodeReport {
     pub no_vote: Option<String>,
     /// Empty if the data folder is its only disk.
     pub disks: Vec<DiskReport>,
+    /// See [`Host::unsettled_databases`].
+    pub unsettled: Vec<DatabaseId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +55,7 @@ impl Host {
             space: self.space_for_copies(&disks),
             no_vote: self.why_no_vote(),
             disks,
+            unsettled: self.unsettled_databases(),
         }
     }
 }

@@ -131,6 +131,17 @@ impl Host {
         (copies.filter_map(|(&id, copy)| Some((id, copy.inspect(report).ok()??)))).collect()
     }
 
+    /// Those that are active here, and serve no account because they are not sure of their slots.
+    pub fn unsettled_databases(&self) -> Vec<DatabaseId> {
+        let has_grown = self.0.slots.has_grown.get();
+        let mut own = self.own_slot_reports();
+        own.retain(|(_, report)| match report {
+            Some(it) if it.table.is_some() => !it.is_settled,
+            _ => has_grown,
+        });
+        own.into_iter().map(|(id, _)| id).collect()
+    }
+
     /// Starts this node's first copies of the databases from that number on. Returns how many there are.
     pub(crate) fn attend_databases_from(&self, first: u32) -> u32 {
         let (layout, count) = (self.layout(), self.layout().database_count());

@@ -18,6 +18,8 @@ use super::{CopyState, CopySummary, DatabaseState, DatabaseStatus, NodeStatus};
 /// Under load a passive is always a little behind.
 const HEALTHY_LAG: Duration = Duration::from_secs(1);
 const HEALTHY_LAG_BYTES: u64 = 16 << 20;
+const UNSETTLED: &str = "it serves no account until it is sure of its slots. If it is new, forced or \
+                         restored, every other database must answer for that";
 
 /// The reports of the nodes that answered.
 pub struct Survey(pub(super) BTreeMap<NodeId, NodeReport>);
@@ -111,6 +113,17 @@ impl Survey {
     pub fn quarantine(&self, database: DatabaseId) -> Option<&QuarantineReport> {
         let (leader, _) = self.leader(database)?;
         self.0.get(&leader)?.quarantines.get(&database)
+    }
+
+    /// For the operator, to whom a database is online only if it serves its accounts.
+    pub fn describe_service(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
+        let mut status = self.describe(host, database);
+        let is_unsettled = |node: &mut NodeId| self.0[node].unsettled.contains(&database);
+        if status.active.take_if(is_unsettled).is_some() {
+            status.state = DatabaseState::Activating;
+            status.reason = Some(UNSETTLED.to_owned());
+        }
+        status
     }
 
     pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {

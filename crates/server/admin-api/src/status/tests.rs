@@ -75,6 +75,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
                 read_path: Default::default(),
                 space: None,
                 no_vote: None,
+                unsettled: Vec::new(),
                 copies,
                 quarantines,
             },

@@ -1,0 +1,66 @@
+//! Lists the cluster's accounts in an order that no move changes: by the database that had their
+//! slot at first, and then by address.
+
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_mail::{Address, Answer, Export, Exported, MAX_LISTED_ACCOUNTS};
+use candor_mail::{Operation, Query, Refusal, SlotRange};
+use tokio::time::{Instant, sleep};
+
+/// Between a release and its opening, each of the two databases names the other.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_PER_DETOUR: Duration = Duration::from_millis(2);
+
+/// None means the end.
+pub(crate) async fn accounts_after(
+    host: &Host,
+    mut after: Option<Address>,
+) -> Result<Vec<Address>, Refusal> {
+    let (layout, mut page) = (host.layout(), Vec::new());
+    let mut id = after
+        .as_ref()
+        .map_or(0, |it| layout.database_of(it.slot().0).0);
+    while page.is_empty()
+        && let Some(slots) = layout.first_slots(DatabaseId(id))
+    {
+        let (mut next, last) = (Some(*slots.start()), *slots.end());
+        while let Some(first) = next {
+            let (found, last_slot) =
+                ask_owner(host, SlotRange { first, last }, after.clone()).await?;
+            page.extend(found);
+            next = (last_slot < last).then(|| last_slot + 1);
+        }
+        (id, after) = (id + 1, None);
+    }
+    page.sort_by(|one, other| one.as_str().cmp(other.as_str()));
+    page.truncate(MAX_LISTED_ACCOUNTS);
+    Ok(page)
+}
+
+/// The owner of the first slot answers for as many as it serves, and names the last of those.
+async fn ask_owner(
+    host: &Host,
+    slots: SlotRange,
+    after: Option<Address>,
+) -> Result<(Vec<Address>, u16), Refusal> {
+    let first_owner = host.layout().database_of(slots.first);
+    let query = Operation::Query(Query::Export(Export::Served { slots, after }));
+    let (mut database, started) = (first_owner, Instant::now());
+    while started.elapsed() < OWNER_TIMEOUT {
+        match host.ask_database(database, query.clone()).await {
+            Ok(Answer::Exported(Exported::Served { found, last_slot })) => {
+                return Ok((found, last_slot));
+            }
+            Ok(_) => break,
+            Err(Refusal::Moved { to, .. }) => {
+                let known = to.filter(|it| it.0 < host.layout().database_count());
+                database = known.unwrap_or(first_owner);
+            }
+            Err(refusal) => return Err(refusal),
+        }
+        sleep(PAUSE_PER_DETOUR).await;
+    }
+    Err(Refusal::Unavailable)
+}
