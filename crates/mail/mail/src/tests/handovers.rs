@@ -283,11 +283,12 @@ fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_ope
     source.copy_ann_to(&mut target);
     let convert = |lone: &mut Lone| {
         for _ in 0..10 {
-            lone.write(|pages| {
-                let meter = &mut Meter::with_stride(pages, Stride::USUAL);
-                conversion::step(meter, &|_| false, &mut None)
-            })
-            .unwrap();
+            _ = lone
+                .write(|pages| {
+                    let meter = &mut Meter::with_stride(pages, Stride::USUAL);
+                    conversion::step(meter, &|_| false, &mut None)
+                })
+                .unwrap();
         }
         lone.folder_states(ANN).iter().all(|it| it.is_converted())
     };
