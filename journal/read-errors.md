@@ -28,6 +28,8 @@ those before it from any peer. Only if no peer has those older ones are they zer
 
 **Proof.** With the old writer put back (`ZeroUnreadableBlock`), 2 of 250 seeds fail. With errors at a start taken for the
 end of the log (`ReadErrorMeansGone`), 6 of 250. The first is rare because the peers must not have fetched the records yet.
+So rare that, after other changes had shifted the timing, its test searched for about ten minutes of CPU time. With only ambushes and read errors, 9 of 27 seeds fail.
+The test now uses that mix, and so does a search of the unbroken product.
 
 **Wrong guesses.** I meant to retry the writer's read; but recovery has just read that block, so the read was never needed. And
 20 s on the clock is not "lasting": a paused process met that with two errors. A gap now counts for 8 s at most.

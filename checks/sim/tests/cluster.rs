@@ -167,8 +167,18 @@ fn counting_a_dropped_acker_is_seen_by_the_replicas_own_check() {
 }
 
 #[test]
+fn the_cluster_keeps_its_promises_when_read_errors_come_often() {
+    for seed in 0..30 {
+        let mut cluster = Cluster::stormy(seed);
+        cluster.favour_read_errors();
+        cluster.weather();
+    }
+}
+
+#[test]
 fn writing_zeros_over_an_unreadable_block_loses_committed_log() {
-    assert_caught(Sabotage::ZeroUnreadableBlock, |_| {}, "hang");
+    let prepare = Cluster::favour_read_errors;
+    assert_caught(Sabotage::ZeroUnreadableBlock, prepare, "hang");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use candor_replica::NodeId;
 use rand::RngExt;
 
 use super::Path;
-use super::faults::Relief;
+use super::faults::{Harm, Relief};
 use super::swarm::millis;
 use super::world::{Cluster, Event};
 use crate::chance::spread;
@@ -28,6 +28,11 @@ pub(super) struct Burst {
 }
 
 impl Cluster {
+    /// Has a stormy run's read errors often strike the only copy that holds the newest mail.
+    pub fn favour_read_errors(&mut self) {
+        self.swarm.harms = vec![Harm::Ambush, Harm::ReadErrors];
+    }
+
     /// The burst begins with the next read, which for a node that is down is at its restart.
     pub(super) fn start_read_errors(&mut self, node: NodeId) {
         let kind = match self.random.random_range(0..4) {
