@@ -84,9 +84,7 @@ fn a_slow_active_is_replaced_and_returns_once_it_is_well() {
     }
 }
 
-// Known issue, expected to fail: a vote takes 0.7 s of strikes, which one short stall does not give.
 #[test]
-#[should_panic(expected = "seed 0 failed")]
 fn an_active_whose_disk_stalls_briefly_is_replaced_within_two_seconds() {
     scenario(|cluster, [sick, well, _]| {
         let slowness = Slowness {

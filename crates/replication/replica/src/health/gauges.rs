@@ -56,13 +56,21 @@ impl Gauges {
         self.worked_at = Some(now);
     }
 
-    pub fn measure_log_write(&mut self, database: DatabaseId, now: Duration) {
-        let took = (self.log_writes_began_at.get(&database)).map(|&at| now.saturating_sub(at));
-        self.slowest_log_write = self.slowest_log_write.max(took);
+    /// Returns when it began.
+    pub fn measure_log_write(&mut self, database: DatabaseId, now: Duration) -> Option<Duration> {
+        let began_at = *self.log_writes_began_at.get(&database)?;
+        self.slowest_log_write = (self.slowest_log_write).max(Some(now.saturating_sub(began_at)));
+        Some(began_at)
     }
 
     pub fn forget_log_write(&mut self, database: DatabaseId) {
         self.log_writes_began_at.remove(&database);
+    }
+
+    /// The age of the oldest write of the log that is under way.
+    pub fn unfinished_write(&self, now: Duration) -> Option<Duration> {
+        let oldest = self.log_writes_began_at.values().min();
+        oldest.map(|&at| now.saturating_sub(at))
     }
 
     pub fn note_bad_page(&mut self) {
@@ -80,8 +88,7 @@ impl Gauges {
     /// Ends a tick. A write that is still under way counts with its age, or a stall would show
     /// only once it is over.
     pub fn sample(&mut self, now: Duration, timer_lateness: Duration) -> Vitals {
-        let oldest = self.log_writes_began_at.values().min();
-        let age = oldest.map(|&at| now.saturating_sub(at));
+        let age = self.unfinished_write(now);
         if self.new_bad_pages > 0 {
             (self.bad_pages).push_back((now, std::mem::take(&mut self.new_bad_pages)));
         }

@@ -3,6 +3,9 @@
 //! At each tick a partner gets a *strike* for a figure that users would notice, and that is several
 //! times the tail of most other nodes. So if all are slow, or this node is, nobody gets one. Strikes
 //! fade, and enough of them bring the vote. A node has one vote, so most nodes are never suspects.
+//!
+//! That takes most of a second. A *spell* of waits brings the vote at once, if it is far longer than
+//! any that a node has lately had, and this node has gone on writing meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,6 +13,7 @@ use std::time::Duration;
 use super::gauges::{STORM_PAGES, Vitals, millis};
 use super::history::RecentFigures;
 use super::losses::{Losses, PacketCounts};
+use super::spells::{REMEMBER_FOR, SHORTEST_WAIT, Spell, Spells};
 use super::votes::Vote;
 use super::{BUSY_TICK, Evidence, Symptom};
 use crate::NodeId;
@@ -23,6 +27,11 @@ const NOTICEABLE_LOST_PER_THOUSAND: u32 = 20;
 const TIMES_WORSE_THAN_PEERS: u32 = 4;
 /// Strikes are counted as time: each is one busy tick. This much brings the vote.
 const STRUCK_TIME_FOR_VOTE: Duration = Duration::from_millis(700);
+/// No shorter spell brings the vote. See journal/noticing-sooner.md for these three.
+const SPELL_FOR_VOTE: Duration = Duration::from_millis(150);
+/// The same, until this node has run for long enough to know what is usual.
+const SPELL_FOR_VOTE_AFTER_START: Duration = Duration::from_millis(300);
+const TIMES_LONGER_THAN_USUAL: u32 = 3;
 /// A partner that is struck for less than one part in this many of the time never gets there.
 const TOLERATED_ONE_IN: u32 = 20;
 /// The vote stands until the partner has gone this long without the symptom.
@@ -40,6 +49,10 @@ type PerSymptom<T> = [T; Symptom::ALL.len()];
 #[derive(Default)]
 pub(super) struct Judge {
     own: PerSymptom<RecentFigures>,
+    own_spells: Spells,
+    /// The start of this node's latest write of the log that has ended.
+    wrote_at: Duration,
+    first_ticked_at: Option<Duration>,
     partners: BTreeMap<NodeId, Partner>,
     verdict: Option<Verdict>,
     /// The figure, and until when.
@@ -59,6 +72,7 @@ struct Partner {
     losses: Losses,
     histories: PerSymptom<RecentFigures>,
     strikes: PerSymptom<Strikes>,
+    spells: Spells,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -117,7 +131,7 @@ impl Judge {
         let Some(partner) = self.partners.get_mut(&from) else {
             return;
         };
-        let mut round_trip = None;
+        let (longest, mut round_trip) = (partner.unanswered_ms(now), None);
         while let Some((_, sent_at)) = partner.unanswered.pop_front_if(|it| it.0 <= number) {
             round_trip = Some(millis(now.saturating_sub(sent_at)));
         }
@@ -129,6 +143,47 @@ impl Judge {
                 _ => vitals.figure(symptom),
             });
         }
+        // If an earlier answer was lost, this node has still heard nothing for that long.
+        self.note_wait(now, from, Symptom::Link, longest.unwrap_or(0));
+    }
+
+    pub fn note_own_wait(&mut self, now: Duration, wait: Duration) {
+        self.own_spells.note(now, wait);
+    }
+
+    pub fn note_finished_write(&mut self, began_at: Duration) {
+        self.wrote_at = self.wrote_at.max(began_at);
+    }
+
+    /// Something has waited for that partner until now.
+    pub fn note_wait(&mut self, now: Duration, node: NodeId, symptom: Symptom, wait_ms: u32) {
+        let wait = Duration::from_millis(wait_ms.into());
+        let Some(spell) = (self.partners.get_mut(&node)).and_then(|it| it.spells.note(now, wait))
+        else {
+            return;
+        };
+        if self.verdict.is_none() && self.stands_out(now, node, spell) {
+            self.compare(now, node, symptom, wait_ms, STRUCK_TIME_FOR_VOTE);
+            self.review_verdict(now);
+        }
+        if self.verdict.as_ref().is_some_and(|it| it.against == node)
+            && let Some(partner) = self.partners.get_mut(&node)
+        {
+            partner.spells.mark_latest_as_sickness();
+        }
+    }
+
+    fn stands_out(&self, now: Duration, node: NodeId, spell: Spell) -> bool {
+        let least = match self.first_ticked_at {
+            Some(at) if now >= at + REMEMBER_FOR => SPELL_FOR_VOTE,
+            _ => SPELL_FOR_VOTE_AFTER_START,
+        };
+        let usual = (self.partners.iter())
+            .map(|(&other, it)| it.spells.longest(now, usize::from(other == node)))
+            .fold(self.own_spells.longest(now, 0), Duration::max);
+        // A node that has written nothing cannot tell whether it would have waited too.
+        self.wrote_at >= spell.began_at + SHORTEST_WAIT
+            && spell.length >= least.max(usual * TIMES_LONGER_THAN_USUAL)
     }
 
     pub fn partners(&self) -> impl Iterator<Item = NodeId> {
@@ -139,7 +194,13 @@ impl Judge {
     pub fn hear_of_storm(&mut self, now: Duration, from: NodeId, bad_pages: u32) {
         if let Some(partner) = self.partners.get_mut(&from) {
             partner.histories[Symptom::BadPages as usize].add(now, Some(bad_pages));
-            self.compare(now, from, Symptom::BadPages, bad_pages);
+            self.compare(
+                now,
+                from,
+                Symptom::BadPages,
+                bad_pages,
+                STRUCK_TIME_FOR_VOTE,
+            );
             self.review_verdict(now);
         }
     }
@@ -167,6 +228,7 @@ impl Judge {
     ) -> Vec<(NodeId, u64)> {
         let faded = now.saturating_sub(self.ticked_at) / TOLERATED_ONE_IN;
         self.ticked_at = now;
+        self.first_ticked_at.get_or_insert(now);
         for (symptom, history) in Symptom::ALL.into_iter().zip(&mut self.own) {
             history.add(now, own.figure(symptom));
         }
@@ -174,8 +236,20 @@ impl Judge {
         let figures: Vec<_> = (ends.map(|(&node, it)| (node, it.end_tick(now, faded)))).collect();
         for (node, figures) in figures {
             for (symptom, figure) in Symptom::ALL.into_iter().zip(figures) {
-                self.compare(now, node, symptom, figure.unwrap_or(0));
+                self.compare(
+                    now,
+                    node,
+                    symptom,
+                    figure.unwrap_or(0),
+                    strike_time(symptom),
+                );
             }
+        }
+        let silences =
+            (self.partners.iter()).filter_map(|(&node, it)| Some((it.unanswered_ms(now)?, node)));
+        // The shortest first, so that the longest is judged against them.
+        for (silent_ms, node) in BTreeSet::from_iter(silences) {
+            self.note_wait(now, node, Symptom::Link, silent_ms);
         }
         self.review_verdict(now);
         self.last_ping += 1;
@@ -203,7 +277,14 @@ impl Judge {
         tails
     }
 
-    fn compare(&mut self, now: Duration, node: NodeId, symptom: Symptom, measured: u32) {
+    fn compare(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        symptom: Symptom,
+        measured: u32,
+        strike: Duration,
+    ) {
         if measured < noticeable(symptom) {
             return;
         }
@@ -222,7 +303,7 @@ impl Judge {
                 peers,
             };
             let strikes = &mut partner.strikes[symptom as usize];
-            strikes.time = (strikes.time + strike_time(symptom)).min(STRUCK_TIME_FOR_VOTE);
+            strikes.time = (strikes.time + strike).min(STRUCK_TIME_FOR_VOTE);
             strikes.last = Some((now, evidence));
         }
     }
@@ -277,10 +358,14 @@ impl Judge {
 }
 
 impl Partner {
+    fn unanswered_ms(&self, now: Duration) -> Option<u32> {
+        (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)))
+    }
+
     /// A ping that is still unanswered counts with its age.
     fn end_tick(&mut self, now: Duration, faded: Duration) -> PerSymptom<Option<u32>> {
         let mut figures = std::mem::take(&mut self.figures);
-        let age = (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)));
+        let age = self.unanswered_ms(now);
         figures[Symptom::Link as usize] = figures[Symptom::Link as usize].max(age);
         for (history, figure) in self.histories.iter_mut().zip(figures) {
             history.add(now, figure);
@@ -309,11 +394,10 @@ fn noticeable(symptom: Symptom) -> u32 {
     }
 }
 
-/// A count over a window is surer than one wait, and bad pages are proof.
+/// Bad pages are proof, and losses count only once several ticks have had some.
 fn strike_time(symptom: Symptom) -> Duration {
     match symptom {
-        Symptom::BadPages => STRUCK_TIME_FOR_VOTE,
-        Symptom::PacketLoss => 2 * BUSY_TICK,
+        Symptom::BadPages | Symptom::PacketLoss => STRUCK_TIME_FOR_VOTE,
         Symptom::Processor | Symptom::Link | Symptom::Disk => BUSY_TICK,
     }
 }

@@ -4,6 +4,7 @@
 //! - `gauges` measures this node's own disk and processor.
 //! - `pace` remembers how long its requests take.
 //! - `judge` pings a few *partners*, compares them, and may vote against one.
+//! - `spells` times each run of waits for a node, so that a sudden sickness is seen at once.
 //! - `votes` hears every node's vote. Two against a node make it a *suspect*.
 //! - `returns` paces the way back to this node of the databases that prefer it.
 
@@ -13,6 +14,7 @@ mod judge;
 mod losses;
 mod pace;
 mod returns;
+mod spells;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -27,7 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use gauges::{Gauges, Vitals};
+use gauges::{Gauges, Vitals, millis};
 use judge::Judge;
 pub use losses::PacketCounts;
 use pace::{Pace, PaceGauge};
@@ -94,6 +96,8 @@ enum Content {
         vitals: Vitals,
         /// Of what the sender has sent to the receiver.
         lost_per_thousand: u32,
+        /// The age of its oldest write of the log, as it answers.
+        unfinished_write_ms: u32,
     },
     /// A storm has begun, with that many bad pages. Pongs tell it too, but some ticks later.
     Storm(u32),
@@ -155,6 +159,8 @@ impl Health {
         let mut actions = HealthActions::default();
         let lateness = now.saturating_sub(state.tick_due_at.unwrap_or(now));
         let own = state.gauges.sample(now, lateness);
+        state.judge.note_own_wait(now, lateness);
+        state.note_own_write(now);
         for (partner, number) in state.judge.tick(now, own, link) {
             actions.send(partner, Content::Ping(number));
         }
@@ -177,6 +183,7 @@ impl Health {
                     number,
                     vitals: state.gauges.last,
                     lost_per_thousand: state.judge.lost_per_thousand(from),
+                    unfinished_write_ms: state.gauges.unfinished_write(now).map_or(0, millis),
                 };
                 actions.send(from, pong);
             }
@@ -184,9 +191,14 @@ impl Health {
                 number,
                 vitals,
                 lost_per_thousand,
-            } => state
-                .judge
-                .answered(now, from, number, vitals, lost_per_thousand),
+                unfinished_write_ms,
+            } => {
+                state.note_own_write(now);
+                (state.judge).answered(now, from, number, vitals, lost_per_thousand);
+                (state.judge).note_wait(now, from, Symptom::Disk, unfinished_write_ms);
+                state.tell_vote(now, &mut actions);
+                state.count_votes(now, &mut actions);
+            }
             Content::Storm(bad_pages) => {
                 state.judge.hear_of_storm(now, from, bad_pages);
                 state.tell_vote(now, &mut actions);
@@ -259,6 +271,11 @@ impl Health {
 }
 
 impl State {
+    fn note_own_write(&mut self, now: Duration) {
+        let age = self.gauges.unfinished_write(now).unwrap_or_default();
+        self.judge.note_own_wait(now, age);
+    }
+
     fn tell_vote(&mut self, now: Duration, actions: &mut HealthActions) {
         let (Some(me), vote) = (self.me, self.judge.vote(now)) else {
             return;
@@ -291,7 +308,10 @@ impl HealthActions {
 
 impl LogWrite {
     pub fn end(self, now: Duration) {
-        (self.health.0.lock().gauges).measure_log_write(self.database, now);
+        let mut state = self.health.0.lock();
+        if let Some(began_at) = state.gauges.measure_log_write(self.database, now) {
+            state.judge.note_finished_write(began_at);
+        }
     }
 }
 

@@ -136,6 +136,42 @@ fn every_node_hears_of_a_sick_one_in_time_and_of_its_recovery() {
 }
 
 #[test]
+fn a_sudden_sickness_is_known_within_300_ms() {
+    let silence: (Sickness, _) = (|it| it.is_dead = true, Symptom::Link);
+    for size in [3, 4, 12] {
+        for (sicken, symptom) in SICKNESSES.into_iter().chain([silence]) {
+            for phase in 0..3 {
+                let mut fleet = Fleet::new(size);
+                fleet.run_for(30 * SECOND + phase * STEP);
+                sicken(&mut fleet.machines[1]);
+                fleet.run_for(15 * STEP);
+                let suspects = fleet.machines[0].health.suspects();
+                let found = suspects.get(&NodeId(1)).map(|it| it.evidence.symptom);
+                assert_eq!(found, Some(symptom), "{size} nodes, phase {phase}");
+            }
+        }
+    }
+}
+
+#[test]
+fn one_stall_makes_a_suspect_only_where_stalls_are_unusual() {
+    for (has_stalled_before, suspects) in [(false, 1), (true, 0)] {
+        let mut fleet = Fleet::new(4);
+        let stall = |fleet: &mut Fleet, node: usize, steps: u32| {
+            fleet.machines[node].log_write_time = steps * STEP;
+            fleet.run_for(STEP);
+            fleet.machines[node].log_write_time = Duration::ZERO;
+            fleet.run_for(SECOND);
+        };
+        fleet.run_for(30 * SECOND);
+        stall(&mut fleet, 2, if has_stalled_before { 7 } else { 0 });
+        fleet.run_for(20 * SECOND);
+        stall(&mut fleet, 1, 11);
+        assert_eq!(fleet.suspects().len(), suspects);
+    }
+}
+
+#[test]
 fn a_storm_of_bad_pages_makes_a_suspect_and_a_few_do_not() {
     let mut fleet = Fleet::new(3);
     let health = fleet.machines[2].health.clone();
