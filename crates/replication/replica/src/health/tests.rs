@@ -137,7 +137,7 @@ fn every_node_hears_of_a_sick_one_in_time_and_of_its_recovery() {
 
 #[test]
 fn a_sudden_sickness_is_known_within_300_ms() {
-    let silence: (Sickness, _) = (|it| it.is_dead = true, Symptom::Link);
+    let silence: (Sickness, _) = (|it| it.link_delay = 60 * SECOND, Symptom::Link);
     for size in [3, 4, 12] {
         for (sicken, symptom) in SICKNESSES.into_iter().chain([silence]) {
             for phase in 0..3 {
