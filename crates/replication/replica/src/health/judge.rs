@@ -131,7 +131,7 @@ impl Judge {
         let Some(partner) = self.partners.get_mut(&from) else {
             return;
         };
-        let (longest, mut round_trip) = (partner.unanswered_ms(now), None);
+        let mut round_trip = None;
         while let Some((_, sent_at)) = partner.unanswered.pop_front_if(|it| it.0 <= number) {
             round_trip = Some(millis(now.saturating_sub(sent_at)));
         }
@@ -143,8 +143,7 @@ impl Judge {
                 _ => vitals.figure(symptom),
             });
         }
-        // If an earlier answer was lost, this node has still heard nothing for that long.
-        self.note_wait(now, from, Symptom::Link, longest.unwrap_or(0));
+        self.note_wait(now, from, Symptom::Link, round_trip.unwrap_or(0));
     }
 
     pub fn note_own_wait(&mut self, now: Duration, wait: Duration) {
@@ -246,7 +245,7 @@ impl Judge {
             }
         }
         let silences =
-            (self.partners.iter()).filter_map(|(&node, it)| Some((it.unanswered_ms(now)?, node)));
+            (self.partners.iter()).filter_map(|(&node, it)| Some((it.silence_ms(now)?, node)));
         // The shortest first, so that the longest is judged against them.
         for (silent_ms, node) in BTreeSet::from_iter(silences) {
             self.note_wait(now, node, Symptom::Link, silent_ms);
@@ -360,6 +359,12 @@ impl Judge {
 impl Partner {
     fn unanswered_ms(&self, now: Duration) -> Option<u32> {
         (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)))
+    }
+
+    /// One ping may have been lost, so each speaks only for a busy tick.
+    fn silence_ms(&self, now: Duration) -> Option<u32> {
+        let most = millis(BUSY_TICK * self.unanswered.len() as u32);
+        Some(self.unanswered_ms(now)?.min(most))
     }
 
     /// A ping that is still unanswered counts with its age.
