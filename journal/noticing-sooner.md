@@ -30,6 +30,14 @@ Packet loss now brings the vote at the first tick over 2%. Two judges had that f
 
 A login also gives up on a keeper that becomes a suspect. Beside a paused node, users of other databases had waited 1.06 s. That gain was not measured by itself.
 
+**Result.** The longest wait in ms, one run each of the *sick* command, on tmpfs on that crowded machine. The later build has other changes too.
+Nearly every p99 to save was over 50 ms, also without a fault (50 before, 60 after). There is no run at the full rate on a quiet machine.
+
+| | no fault | lies | 100 I/Os | stalls | delay | loss | processor | pause |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| before | 96 | 88 | 860 | 438 | 976 | 168 | 779 | 1,095 |
+| after | 118 | 91 | 384 | 319 | 366 | 180 | 335 | 380 |
+
 **Wrong guesses.**
 
 - *The oldest unanswered ping tells how long a node has been silent.* Seven simulated scenarios failed on that. One lost ping between idle ticks

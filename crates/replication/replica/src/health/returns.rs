@@ -38,10 +38,10 @@ impl Returns {
 
     pub fn note_suspicion(&mut self, is_suspect: bool, now: Duration) {
         self.times_suspected += u64::from(is_suspect && !self.is_suspect);
-        self.is_suspect = is_suspect;
-        if is_suspect {
+        if is_suspect || self.is_suspect {
             self.well_since = now;
         }
+        self.is_suspect = is_suspect;
     }
 
     pub fn allow(&mut self, following_since: Duration, now: Duration) -> bool {
