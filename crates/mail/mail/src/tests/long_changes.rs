@@ -12,11 +12,12 @@ fn begin(lone: &mut Lone, change: Change) -> Call {
 
 /// Runs the change to its end, in steps that each log less than 1 MiB.
 fn finish(lone: &mut Lone, change: Change) -> Answer {
+    let may_be_one_step = matches!(change, Change::Store { .. });
     let (call, start) = (
         lone.new_call(ANN, Operation::Change(change)),
         lone.store.end().position,
     );
-    lone.attempt(&call).unwrap();
+    assert!(lone.attempt(&call).unwrap().is_none() || may_be_one_step);
     assert!(lone.store.end().position - start < 1 << 20);
     loop {
         let start = lone.store.end().position;

@@ -210,6 +210,7 @@ fn the_walk_gets_past_damaged_nodes_to_the_pages_beyond() {
     let ann = lone.tree(ANN).unwrap();
     let mut leaves = pages_of(&mut lone, ann).0;
     leaves.retain(|&page| is_leaf(&mut lone, page));
+    assert!(leaves.len() > 1);
     let owner = mailbox(&mut lone, ANN).unwrap();
     expected.extend(leaves.into_iter().map(|page| (page, owner.clone())));
     for name in [BOB, &names[147]] {

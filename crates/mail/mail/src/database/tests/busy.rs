@@ -10,9 +10,35 @@ use crate::*;
 
 /// Ann is in the middle of a long change, and waits for her share, since Bob has just asked too.
 fn with_a_long_change() -> (Trio, Call) {
+    with_a_long_copy(10, None)
+}
+
+/// Only the long change's end can tell that a delivery fits, so a delivery waits for it.
+fn with_a_long_change_near_the_quota() -> (Trio, Call) {
+    with_a_long_copy(100, Some(3_276_810))
+}
+
+fn assert_only_the_long_change_is_made(trio: &mut Trio) {
+    let (messages, bytes) = (32_768, 3_276_800);
+    assert_eq!(
+        trio.ask(ANN, Query::Usage),
+        Ok(Answer::Usage { messages, bytes })
+    );
+    let name = "Work".into();
+    assert_eq!(
+        trio.ask(ANN, Query::Folder { name }),
+        Err(Refusal::NoSuchFolder)
+    );
+}
+
+fn with_a_long_copy(message_bytes: usize, quota_bytes: Option<u64>) -> (Trio, Call) {
     let mut trio = Trio::new();
     trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
-    trio.change(ANN, append(message(10))).unwrap();
+    if quota_bytes.is_some() {
+        trio.change(ANN, Change::SetQuota { bytes: quota_bytes })
+            .unwrap();
+    }
+    trio.change(ANN, append(message(message_bytes))).unwrap();
     let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
         panic!("no INBOX");
     };
@@ -98,22 +124,14 @@ fn a_change_behind_a_long_one_outlasts_its_senders_link() {
 
 #[test]
 fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
-    let (mut trio, long) = with_a_long_change();
-    let waiter = trio.new_call(ANN, Operation::Change(create_folder("Work")));
-    let answer = trio.call_and_freeze(waiter, Duration::from_millis(9500));
-    assert_eq!(answer, Err(Refusal::NotBegun));
-    assert_eq!(trio.take_answer(&long), Some(Err(Refusal::Advancing)));
-    let usage = trio.ask(ANN, Query::Usage);
-    assert!(
-        matches!(
-            usage,
-            Ok(Answer::Usage {
-                messages: 32_768,
-                ..
-            })
-        ),
-        "{usage:?}"
-    );
+    for change in [append(message(10)), create_folder("Work")] {
+        let (mut trio, long) = with_a_long_change_near_the_quota();
+        let waiter = trio.new_call(ANN, Operation::Change(change));
+        let answer = trio.call_and_freeze(waiter, Duration::from_millis(9500));
+        assert_eq!(answer, Err(Refusal::NotBegun));
+        assert_eq!(trio.take_answer(&long), Some(Err(Refusal::Advancing)));
+        assert_only_the_long_change_is_made(&mut trio);
+    }
 }
 
 #[test]
@@ -149,27 +167,18 @@ fn large_reads_of_one_account_leave_room_for_its_neighbours_reply() {
 #[test]
 fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
     for operation in [
+        Operation::Change(append(message(10))),
         Operation::Change(create_folder("Work")),
         Operation::Query(Query::Usage),
     ] {
-        let (mut trio, _) = with_a_long_change();
+        let (mut trio, _) = with_a_long_change_near_the_quota();
         let waiter = trio.new_call(ANN, operation);
         trio.submit_together(&[&waiter]);
         trio.run_for(2 * TICK);
         trio.now += Duration::from_secs(2);
         trio.tick_active();
         assert_eq!(trio.take_answer(&waiter), Some(Err(Refusal::Behind)));
-        let usage = trio.ask(ANN, Query::Usage);
-        assert!(
-            matches!(
-                usage,
-                Ok(Answer::Usage {
-                    messages: 32_768,
-                    ..
-                })
-            ),
-            "{usage:?}"
-        );
+        assert_only_the_long_change_is_made(&mut trio);
     }
 }
 
