@@ -59,10 +59,15 @@ impl Epoch {
 
     /// The first epoch of a timeline that follows this epoch. It is the time, raised by whole gaps
     /// only, so that two such timelines differ even where this epoch is ahead of the clock.
+    ///
+    /// It is at least a seventh above the time. Some UIDVALIDITYs count from a timeline's epoch, and
+    /// others from a past time plus an eighth of that epoch. So the former are never the lower.
     pub fn next_timeline(self, unix_seconds: u64) -> Option<Self> {
         // A clock that is far ahead must not use up the epochs.
-        let now = unix_seconds.min(3 << 30) as u32;
-        let gaps = self.0.saturating_sub(now).div_ceil(Self::TIMELINE_GAP) + 1;
+        const MAX_SECONDS: u32 = 3 << 30;
+        let now = unix_seconds.min(MAX_SECONDS.into()) as u32;
+        let floor = (now + now / 7).min(MAX_SECONDS).max(self.0);
+        let gaps = (floor - now).div_ceil(Self::TIMELINE_GAP) + 1;
         Some(Self(
             now.checked_add(gaps.checked_mul(Self::TIMELINE_GAP)?)?,
         ))

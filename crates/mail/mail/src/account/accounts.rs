@@ -5,7 +5,7 @@ use candor_tree::Tree;
 
 use crate::account::directory;
 use crate::account::mailbox::Mailbox;
-use crate::account::{access, disk_space, graveyard};
+use crate::account::{access, disk_space, former, graveyard};
 use crate::folder::folders::id_after;
 use crate::folder::validity;
 use crate::job::misses::{Misses, unless_missed};
@@ -36,6 +36,7 @@ pub(crate) fn create(
     for (address, account) in new {
         check(account)?;
         unless_missed(directory::find(&mut misses, address))?;
+        unless_missed(former::keeps_up_with_epochs(&mut misses, address))?;
     }
     misses.wait()?;
 
@@ -54,6 +55,7 @@ pub(crate) fn create(
                 timeline: now.timeline,
                 access: Access::default(),
                 validity_shift: 0,
+                keeps_up_with_epochs: former::keeps_up_with_epochs(pages, address)?,
                 arrival: Default::default(),
                 is_partial: false,
                 validity_stamp: Some(now.timeline),
@@ -191,7 +193,7 @@ pub(crate) fn delete(
         disk_space::release_all(pages, tree)?;
     }
     graveyard::bury(pages, tree, FolderId(last.max(validity.0)), now.timeline)?;
-    crate::account::former::remember(pages, address, now.timeline)?;
+    former::remember(pages, address, now.timeline)?;
     directory::delete(pages, address)
 }
 

@@ -6,6 +6,7 @@ use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::directory;
 use crate::account::{accounts, graveyard};
+use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
 use crate::schema::{Former, Life, Listing, Spent, records};
 use crate::{Access, Account, Address, Incarnation, Revival};
@@ -45,6 +46,12 @@ pub(crate) fn spent(pages: &mut dyn ReadPages, address: &Address) -> Result<Spen
     Ok(find(pages, address)?.map(|it| it.spent).unwrap_or_default())
 }
 
+/// No new account waits for a damaged page here.
+pub(crate) fn keeps_up_with_epochs(pages: &mut dyn ReadPages, address: &Address) -> Result<bool> {
+    let former = unless_damaged(find(pages, address))?.flatten();
+    Ok(former.is_some_and(|it| it.keeps_up_with_epochs))
+}
+
 /// Before the account is deleted.
 pub(crate) fn remember(
     pages: &mut dyn WritePages,
@@ -65,6 +72,7 @@ pub(crate) fn remember(
         account: listing.account,
         access: listing.access,
         spent,
+        keeps_up_with_epochs: listing.keeps_up_with_epochs,
     };
     put(pages, address, &former)
 }
@@ -98,6 +106,7 @@ pub(crate) fn revive(
             line: vec![was],
             account: locked.clone(),
             access: suspended.clone(),
+            keeps_up_with_epochs: other.as_ref().is_some_and(|it| it.keeps_up_with_epochs),
             spent: other.map(|it| it.spent).unwrap_or_default(),
         },
     };

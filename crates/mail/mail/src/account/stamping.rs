@@ -24,8 +24,8 @@ pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
         && !level::allows(pages, STAMPING_LEVEL)?
         && unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?
             != Some(None)
-// No mail waits for a damaged page here.
-&& unless_damaged(records::first_key(pages, TREE, KeyRange::prefix(STAMPED_TO)))?.is_some()
+        // No mail waits for a damaged page here.
+        && unless_damaged(records::first_key(pages, TREE, KeyRange::prefix(STAMPED_TO)))?.is_some()
     {
         TREE.put(pages, STAMPED_TO, &[])?;
     }
@@ -48,6 +48,7 @@ pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
         let mut listing = directory::require(pages, address)?;
         if listing.validity_stamp.is_none() {
             listing.restamp(now.timeline, now.timeline);
+            listing.keeps_up_with_epochs = true;
             directory::put(pages, address, &listing)?;
         }
     }

@@ -8,6 +8,10 @@
 //! the values that were given out. So a value is shown raised by as much as the timeline's [`lift`]
 //! is above the stamp's. Each timeline's lift is well above those of all before it, given up or not.
 //! That takes no write and no clock: the log says which timeline it is in, on every copy alike.
+//!
+//! An account of level 1 counts from each new timeline's first epoch instead. A restore can always
+//! bring it back as it was before `stamping`. So it, and each later account of its address, *keeps
+//! up with epochs*: a new timeline shows the higher of what the two rules give.
 
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages};
@@ -43,14 +47,20 @@ impl Listing {
     }
 
     fn shift(&self, timeline: Epoch) -> u32 {
+        let to_epoch = timeline.0.wrapping_sub(self.inbox.0);
         match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,
             Some(stamp) => {
-                (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(lift(stamp))
+                let shift =
+                    (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(lift(stamp));
+                let is_overtaken = self.keeps_up_with_epochs
+                    && timeline != stamp
+                    && self.inbox.0.wrapping_add(shift) < timeline.0;
+                if is_overtaken { to_epoch } else { shift }
             }
             // The rule of level 1, which holds until `stamping` has reached the account.
             None if self.timeline == timeline => 0,
-            None => timeline.0.wrapping_sub(self.inbox.0),
+            None => to_epoch,
         }
     }
 }

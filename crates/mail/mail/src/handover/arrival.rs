@@ -47,6 +47,7 @@ impl Listing {
             is_partial: _,
             validity_stamp: _,
             validity_shift: _,
+            keeps_up_with_epochs: _,
             arrival: before,
         } = *self;
         self.summaries = None;

@@ -25,6 +25,8 @@ record! {
         31 => arrival: super::Arrival,
         /// A mover has copied only some of its tree. Nothing else of this listing counts.
         32 => is_partial: bool,
+        /// Level 3. Its address has had an account of level 1. See `validity`.
+        33 => keeps_up_with_epochs: bool,
         10 => namespace: Namespace,
         /// The root of its second tree, from level 3 on. See `summaries`.
         20 => summaries: Option<PageId>,
@@ -56,6 +58,8 @@ record! {
         3 => access: Access,
         /// By any account of this address.
         4 => spent: Spent,
+        /// Level 3. The next account inherits it.
+        33 => keeps_up_with_epochs: bool,
     }
 
     /// An account that a new timeline has undone may have had the same id as another's. But no two

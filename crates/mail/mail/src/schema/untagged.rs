@@ -169,6 +169,7 @@ layouts! {
                 _ => Err(Unreadable::Malformed),
             })?.unwrap_or_default(),
             validity_shift: 0,
+            keeps_up_with_epochs: false,
             arrival: Default::default(),
             is_partial: false,
             validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
@@ -190,6 +191,7 @@ layouts! {
         account: from.account()?,
         access: from.access()?,
         spent: from.spent()?,
+        keeps_up_with_epochs: false,
     };
     Owner = |from| match from.take::<u32>()? {
         0 => Self::Mailbox { address: from.bytes()?, root: PageId(from.take()?) },

@@ -314,3 +314,19 @@ fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_ope
     );
     assert!(convert(&mut target));
 }
+
+// Known issue, expected to fail: the target's first new timeline lifts the account a second time.
+#[test]
+#[should_panic(expected = "its UIDVALIDITY fell")]
+fn a_third_restore_to_before_a_move_raises_the_uid_validity() {
+    let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    let next = |epoch: Epoch| epoch.next_timeline(1_800_000_000).unwrap();
+    let first = next(Epoch(9));
+    source.lead_in(first);
+    source.copy_ann_to(&mut target);
+    target.lead_in(next(first));
+    assert!(target.validity(INBOX).0 > source.validity(INBOX).0);
+    source.lead_in(next(next(first)));
+    let rose = source.validity(INBOX).0 > target.validity(INBOX).0;
+    assert!(rose, "its UIDVALIDITY fell");
+}

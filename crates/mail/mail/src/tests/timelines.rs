@@ -129,3 +129,38 @@ fn an_account_of_level_1_whose_deletion_is_undone_is_above_the_one_that_followed
     given_up.must(ANN, create_accounts([ANN]));
     assert!(kept.validity(INBOX).0 > given_up.validity(INBOX).0);
 }
+
+const ADDED_AT: u64 = 1_700_000_000;
+
+/// Restores the states in turn, a minute apart. No restore knows of those before it.
+fn assert_each_restore_raises(states: &[fn(&mut Lone)]) {
+    for age_seconds in [0, 86_400, 20 * 365 * 86_400] {
+        let mut highest = ADDED_AT as u32;
+        for (minute, reach) in (0..).zip(states) {
+            let mut lone = with_unstamped_accounts(ADDED_AT);
+            reach(&mut lone);
+            let now = ADDED_AT + age_seconds + 60 * minute;
+            lone.lead_in(Epoch(9).next_timeline(now).unwrap());
+            let shown = lone.validity(INBOX).0;
+            assert!(shown > highest, "restore {minute}: {highest}, then {shown}");
+            highest = shown;
+        }
+    }
+}
+
+#[test]
+fn restores_to_either_side_of_the_upgrade_raise_the_uid_validity() {
+    assert_each_restore_raises(&[finish_upgrade, |_| (), finish_upgrade, |_| ()]);
+}
+
+#[test]
+fn restores_to_either_side_of_an_old_accounts_deletion_raise_the_uid_validity() {
+    fn add_again(lone: &mut Lone) {
+        finish_upgrade(lone);
+        for _ in 0..2 {
+            lone.must(ANN, Change::DeleteAccount);
+            lone.must(ANN, create_accounts([ANN]));
+        }
+    }
+    assert_each_restore_raises(&[add_again, finish_upgrade, add_again, |_| (), add_again]);
+}
