@@ -10,6 +10,8 @@ from harness.fleet import Fleet
 from harness.system import wait_until
 
 MESSAGES = 30
+# Any change that waits gets this, in a pipeline or not.
+KEEPALIVE = b"* OK Still working\r\n"
 KINDS = [
     "UID STORE {number} {edit}FLAGS ({flag})",
     "STORE {number} {edit}FLAGS.SILENT ({flag})",
@@ -37,7 +39,7 @@ def answers(session, commands):
     lines = []
     while sum(line.startswith(b"p ") for line in lines) < len(commands):
         lines.append(session.line())
-    return lines
+    return [line for line in lines if line != KEEPALIVE]
 
 
 class Pipelines(Fleet, ClusterCase):
