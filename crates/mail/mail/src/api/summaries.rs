@@ -49,6 +49,7 @@ pub enum FlagTest {
     System(u8),
     Keyword(String),
     ChangedFrom(ModSeq),
+    UnchangedSince(ModSeq),
 }
 
 impl FlagTest {
@@ -60,6 +61,7 @@ impl FlagTest {
                 .iter()
                 .any(|it| it.eq_ignore_ascii_case(name)),
             Self::ChangedFrom(least) => modseq >= *least,
+            Self::UnchangedSince(most) => modseq <= *most,
         }
     }
 }

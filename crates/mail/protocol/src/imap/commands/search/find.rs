@@ -4,7 +4,7 @@
 use candor_mail::{Answer, Message, ModSeq, PIECE_BYTES, Query, Refusal, UidSet};
 
 use super::bounds::{Bounds, Known, Marks};
-use super::narrow::Narrowing;
+use super::narrow::{Narrowing, is_changeable};
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
@@ -159,6 +159,7 @@ async fn start(
         other => return Err(Failure::unexpected(other)),
     };
     let mut bounds = Bounds::of(key, selection.view, &known);
+    let mut narrowed = bounds.undecided();
     let mut leaves = Bounds::open_leaves(key);
     leaves.sort_by_key(|leaf| Depth::of(leaf, criteria));
     for leaf in leaves {
@@ -178,6 +179,19 @@ async fn start(
         let closer = Bounds::of(key, selection.view, &known);
         bounds.certain |= closer.certain & &uids;
         bounds.possible -= uids - closer.possible;
+    }
+    // Each key was asked at its own moment, and a message that has gone fails them all. So unless
+    // one key is the whole search, a message that has changed meanwhile is judged by its row.
+    if (known.leaves.iter()).any(|&(leaf, _)| is_changeable(leaf) && leaf != key) {
+        narrowed.optimize();
+        let narrowing = Narrowing {
+            selection,
+            pace,
+            uids: &narrowed,
+        };
+        let outdated = Box::pin(narrowing.outdated()).await?;
+        bounds.certain -= &outdated;
+        bounds.possible |= outdated;
     }
     let rows = Rows::of(bounds.undecided(), extras);
     Ok((bounds.certain, rows))

@@ -52,6 +52,13 @@ impl<T: Transport, S: MailService> Narrowing<'_, '_, '_, T, S> {
         }
     }
 
+    /// The messages that have changed or gone since the view was brought up to date.
+    pub async fn outdated(self) -> Result<UidSet, Failure> {
+        let (uids, (modseq, _)) = (self.uids, self.selection.view.watch().known);
+        let unchanged = self.by_flags(FlagTest::UnchangedSince(modseq)).await?;
+        Ok(uids - unchanged.certain)
+    }
+
     async fn by_flags(self, test: FlagTest) -> Result<Bounds, Failure> {
         let (mut found, mut unread) = (UidSet::new(), self.uids.clone());
         while !unread.is_empty() {
@@ -125,6 +132,11 @@ impl<T: Transport, S: MailService> Narrowing<'_, '_, '_, T, S> {
         bounds.possible |= candidates & self.uids;
         Ok(bounds)
     }
+}
+
+/// Whether another session can change what the key says of a message.
+pub fn is_changeable(leaf: &Key) -> bool {
+    matches!(leaf, Key::Flag(_) | Key::Keyword(_) | Key::Changed(_))
 }
 
 /// One search goes through all the cells. An empty string is in each message that has the field.
