@@ -125,7 +125,17 @@ fn only_the_folders_of_a_long_change_are_closed() {
             length: 10,
         })
     };
+    let store_each = |folder| {
+        let changes = Vec::from([Flags::DRAFT, Flags::SEEN].map(|system| FlagChange {
+            uids: set(1..=1),
+            edit: FlagEdit::Add,
+            flags: flags(system, &[]),
+        }));
+        Operation::Change(Change::StoreEach { folder, changes })
+    };
     for (operation, goes_on) in [
+        (store_each(other), true),
+        (store_each(inbox), false),
         (open("Other"), true),
         (read(other, 1), true),
         (Operation::Query(Query::Recipient), true),
