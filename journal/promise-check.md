@@ -376,3 +376,42 @@ against 1, 4, 11, 23, 50, 51 and 90, among others. Their tests are still expecte
 
 **Not checked**, beyond the verdicts: separate machines; an idle machine; any benchmark; XFS; an upgrade from 509fc70; an etcd of three members; forcing under load; the zeroing of expunged mail;
 the rest of the suite, the simulator, the model and the Rust tests. No code has changed since aea8045. Whether each test that the list names covers all of its promise was not examined.
+
+## Check 7
+
+The list now has 124 promises. This check ran in release builds without LTO, on one overloaded machine (a load of about 100 on 32 cores), in a quarter of an hour.
+*Fixed* is 001382c3 with the fix of the search below. Later commits were not checked.
+
+| What ran | On | Result |
+|---|---|---|
+| Two soaks of 1.5 minutes, seeds 10817001 and 2 | c0d3f219 | 87 faults, 59,678 requests, no violation. The longest outage was 12.1 s, and 0.5 s with one faulty node |
+| The six features of check 6, seed 1081701 | c0d3f219 | 36,315 requests, no violation |
+| `test_growth_under_faults`, seeds 1081702 and 3: five nodes go from the real 633bdd2 to this build, convert, and grow from two databases to five | c0d3f219 | 116,394 requests and 3,854 pipelines, no violation. Only two of the recorded accounts moved in each run |
+| `test_fixtures`, `test_conversion` | c0d3f219 | The fixtures of 633bdd2 open and convert whole |
+| `test_growth_under_faults`, seed 1081704 | fixed | 71,604 requests and 2,281 pipelines, no violation |
+| Two soaks of a minute, seeds 10817101 and 2 | fixed | 51 faults, 52,647 requests, no violation. The longest outage was 6.5 s, and 0.5 s with one faulty node |
+| A script, not kept: 263 SEARCH, SORT, THREAD and FETCH commands on 1,200 random odd messages, three times on converted mail and three times on new | fixed | Every answer is that of 0ef50a17. It is that of 633bdd2 on mail without repeated or overlong header fields |
+
+With repeated and overlong fields, 23 and 43 answers differed from those of 633bdd2, which is known to miss the text that its envelope drops.
+
+**Found:**
+
+- 115 was broken: [a search mixed two states of a message](bugs/a-search-mixed-two-states-of-a-message.md). Reading found it, and it is fixed.
+- `test_pipelines` failed once, on a `* OK Still working` while the active changed. 633bdd2 sends that line too. The test now leaves out exactly that line.
+- 101 failed once in two runs: a node that was killed just after its disk was named a liar came back without that. The likely cause is that it looks only every 250 ms whether to save it, as it did at 0ef50a17. It is not fixed.
+
+The records bear on 1, 2, 4, 5, 11 to 15, 18 to 21, 23, 24, 32, 38, 66, 97, 108, 113, 120 and 124. Nothing proves that a given crash met a conversion or a handover half way, but for `test_conversion`'s two kills.
+Of the other new promises, 114 and 115 hold in their tests. 116 to 119 and 121 to 123 were not checked.
+The six-node roll could not run with a real older binary, because no commit has level 2 and today's links: level 3 came in 342ab3d0, and version 14 of the links later, in e969dca5.
+
+**Weaker than at 0ef50a17**, besides what check 6 lists against 633bdd2:
+
+| # | What changed | Do users gain? |
+|--:|---|---|
+| 30 | A node exits within 18 s of SIGTERM, not 3 s, and within about 1 s of SIGINT, not at once | Yes. Its clients do not all log in again at once, and two copies can start after a clean stop. The handover still takes 3 s. Operators must allow 20 s |
+| 17, 71, 73 | After a restore or forcing to before `upgrade finish`, any account of an earlier release can get a lower, though different, UIDVALIDITY | Partly. It no longer happens for moments after the finish |
+| 7 | A quarantined mailbox holds up the accounts that would move with it | Only in that a cluster can grow at all |
+| 33, 73 | In a cluster that has grown, a forced database waits until all others are online, and the status does not say so | It keeps an account out of two databases. The silent status gains nothing |
+| 7, 72 | One page that no source has can cost the later flag changes of thousands of messages | It is the price of far quicker long STOREs |
+| 18 | If a connection ends, any pipelined STORE without an answer may have been made | Yes. They share a commit |
+| 28 | From about 17 nodes, the silent death of an idle database's active can take 1 s longer to notice. From 12, a failover to a node that has just started is slower | Yes, in large fleets: idle nodes and etcd do less |
