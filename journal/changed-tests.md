@@ -222,3 +222,14 @@ These four mends were made by the one who checked. A third person has since chec
 | Three LDAP tests demand "try again" for an app password in an outage. One waits until slapd has stopped | Checked by another: stricter |
 | The simulator's account of a disk's log follows backups, rollbacks and wipes | It kept the segments of a replaced disk: [a false verdict](bugs/checker-kept-the-segments-of-a-replaced-disk.md). Checked by another, by reading: it no longer counts segments that are gone |
 | The simulator's ending still allows 30 s, but stops that clock for up to 60 s while a diverged copy is asked for a page that rotted on every disk | Checked by another, by reading: **looser in that one state,** in which a scenario demands a wait of 50 s. Any other wait fails as before, and a test shows that |
+| `a_write_that_both_files_lose_is_noticed`, an expected failure that nothing could pass, gave way to `test_lost_orders` | Checked by another: **narrower,** since it covers drains only. The rest is a known issue |
+| `pause_a_closing_move` waited for the new copy to be deleted, which the fix prevents. It now demands that the copy stays | Checked by two others: as strict |
+| `test_no_node_number_is_used_again_after_an_unseen_restore` no longer demands that the first number is 4 | Checked by another: as strict. It refuses 4 and the number that was used |
+| `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement` gave way to the whole-cluster `unraised_forcings` | Checked by another: stronger in kind, but it has one seed, and its forcings are a day apart, not 20 s |
+| `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy` fills a hundredth of the map, with a version for each page | Checked by another: the same bound, at the worst case |
+| Tests of waiting behind a long change have a waiter that still waits: a CREATE, a STORE, or a delivery near the quota. `long_changes::finish` lets a STORE take one step | Checked by two others: three had become weaker, and are tightened |
+| Four tests of lost leaves choose their leaf by the new layout | Checked by two others: as strict. No test has a lost leaf of flags stop a half-made STORE |
+| The test of an account that a fast clock added raises the level before the new timeline, and is no expected failure | Checked by two others: **narrower.** Going back to before the raise has tests of its own, without a fast clock |
+| `writing_zeros_over_an_unreadable_block_loses_committed_log` draws only ambushes and read errors. It passed, but searched for ten minutes | Checked by another: the same verdict, and the unbroken product meets that mix too. It no longer shows that the general mix finds this bug |
+| `test_pipelines` leaves `* OK Still working` out of both transcripts | Checked by another: that line depends on time alone. All others are compared exactly |
+| The harness knows a node by its process's number and start time | A node was killed by no step of its test. The likely cause: another test's clean-up, whose dead node had had that number. No assertion changed. Not checked by another |
