@@ -31,12 +31,30 @@ Packet loss now brings the vote at the first tick over 2%. Two judges had that f
 A login also gives up on a keeper that becomes a suspect. Beside a paused node, users of other databases had waited 1.06 s. That gain was not measured by itself.
 
 **Result.** The longest wait in ms, one run each of the *sick* command, on tmpfs on that crowded machine. The later build has other changes too.
-Nearly every p99 to save was over 50 ms, also without a fault (50 before, 60 after). There is no run at the full rate on a quiet machine.
+Nearly every p99 to save was over 50 ms, also without a fault (50 before, 60 after).
 
 | | no fault | lies | 100 I/Os | stalls | delay | loss | processor | pause |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | before | 96 | 88 | 860 | 438 | 976 | 168 | 779 | 1,095 |
 | after | 118 | 91 | 384 | 319 | 366 | 180 | 335 | 380 |
+
+**At the full rate.** Then one fleet at a time had 32 quiet cores: three runs of 3026e52c in turn with three of 633bdd2. Both kept up with 7,080 operations
+a second. These are the medians in ms, with 633bdd2 first. [Every run's figures](../docs/reference/performance.md#a-fleets-shape-with-one-sick-server) are in the manual.
+
+| | no fault | 100 I/Os | stalls | pause | kill |
+|---|--:|--:|--:|--:|--:|
+| p99 to save, affected databases from 0.5 s on | | 249, 89 | 361, 57 | 271, 48 | 92, 55 |
+| p99 to open, the same | | 203, 36 | 68, 29 | 336, 30 | 72, 31 |
+| p99 to save, all databases and the whole window | 41, 38 | 184, 107 | 217, 61 | 283, 81 | 100, 58 |
+| the longest wait | 214, 128 | 1,009, 619 | 435, 331 | 1,043, 549 | 355, 243 |
+
+- This is the gain of everything between the two commits, [reads in one round trip](reads-in-one-round-trip.md) among it. The detector was not timed by itself.
+- Saving still missed 50 ms on the affected databases in 9 of 12 windows. Without a fault its p99 is already 33 to 72 ms, on a floor of 9.2,
+  so sooner votes alone leave little room. Where that time goes was not profiled.
+- The low rate had promised more. Its longest waits were 384 ms at 100 I/Os and 380 in a pause. Here they were 279 to 839, and 478 to 566.
+  The times of the votes were not recorded, so it is open whether noticing or moving took longer.
+- The traces' "never" for stalls did not hold here: 633bdd2 too moved all 16 actives within the 23 s, in every run.
+- No active moved without a fault, even in the second run, when the machine's host was busy and the p99 to save doubled. That is only 75 s of evidence.
 
 **Wrong guesses.**
 
