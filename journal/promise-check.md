@@ -415,3 +415,20 @@ The six-node roll could not run with a real older binary, because no commit has 
 | 7, 72 | One page that no source has can cost the later flag changes of thousands of messages | It is the price of far quicker long STOREs |
 | 18 | If a connection ends, any pipelined STORE without an answer may have been made | Yes. They share a commit |
 | 28 | From about 17 nodes, the silent death of an idle database's active can take 1 s longer to notice. From 12, a failover to a node that has just started is slower | Yes, in large fleets: idle nodes and etcd do less |
+
+Two of those rows were mended afterwards. The status now shows a forced database's wait, and [most cases of the lower UIDVALIDITY](bugs/restore-across-the-upgrade-lowered-a-uidvalidity.md) are fixed.
+
+### After the last fix
+
+These ran on d3d00ec2, in the release build of a fresh clone. Only documents have changed since.
+
+| What ran | Result |
+|---|---|
+| Eight soaks of a minute, from seed 2134129225 | 192 faults, 217,782 requests, no violation. The longest outage with one faulty node was 2.9 s |
+| `test_long_faults`, `test_mail_under_faults`, `test_vouching_under_load`, `test_restores_under_load` and `test_growth_under_faults`, on that seed, with the real 633bdd2 | 217,089 requests, no violation |
+| The six-node roll, with this source at level 2 as the older build | The longest wait was 0.35 s |
+| 2,500 seeds each of `cluster`, `forced` and `moving`, from that seed | One failure |
+
+**The failure** is `cluster` seed 2134129323: "a chore is stuck". A trace shows node 0's verification waiting for its log to reach the position that it was given.
+The simulator gives the copy's own end of log, of which 2,864 uncommitted bytes were then cut. The admin API gives the active's applied position, which is never cut.
+So the fault is the simulator's. Its `start_chore` is not mended yet, and that run's last checks did not happen.

@@ -16,17 +16,15 @@ A disk can also go back to a time when it had the file, so a restore begins only
 
 ## Measured
 
-`tests/measure-restore`, one run on a busy machine: 1.5 GB of archive in 72 databases, 20 ms and 4 MB/s to S3 for each machine. Every message was read back.
+`tests/measure-restore`, on a busy machine: 1.5 GB of archive in 72 databases, 20 ms and 4 MB/s to S3 for each machine. Every message was read back.
 
-| | seconds |
-|---|--:|
-| Twelve nodes, through 2 s of SlowDown and a kill, until all databases were online | 47.7 |
-| Their floor: a twelfth of the bytes at that rate | 31 |
-| One machine's floor | 375 |
-| One machine, measured | 1,314 |
+| seconds | first run | second run | floor at that rate |
+|---|--:|--:|--:|
+| One machine, undisturbed | 1,314 | 413 | 375 |
+| Twelve nodes, through 2 s of SlowDown and a kill, until all databases were online | 47.7 | 52.4 | 31 |
 
-The measured ratio of 27 flatters the fleet. That build of `candor restore` read each database's log a second time, to find its format level. It now reads the level from
-the restored copy, and has not been timed since. Against one machine's floor the ratio is 7.9.
+The fair ratio is the second run's: **7.9, just short of the aim of 8.** In the first, `candor restore` also searched each database's archived log for its format level. It now reads that from
+the restored copy. Up to 8 s of the fleet's time are a fixed wait, which keeps UIDVALIDITYs rising.
 
 ## What went wrong on the way
 
