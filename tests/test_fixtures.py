@@ -170,5 +170,5 @@ class GoingBack(FixtureCase):
 
         [accepted] = set(layouts())
         self.cluster.start()
-        raised = [f"{accepted} (format level 3, which only a newer release may open)"] * 3
+        raised = [f"{accepted} (format level 4, which only a newer release may open)"] * 3
         wait_until(lambda: layouts() == raised, lambda: f"{raised}, not {layouts()}")

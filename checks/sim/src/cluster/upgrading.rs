@@ -12,10 +12,10 @@ const WORD_TIMEOUT: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Cluster {
-    /// As [`Cluster::calm_with_spare_nodes`], one format level lower.
-    pub fn calm_before_upgrade(seed: u64) -> Self {
+    /// As [`Cluster::calm_with_spare_nodes`], at a lower format level.
+    pub fn calm_before_upgrade(seed: u64, level: u64) -> Self {
         Self::settled(seed, |random| Swarm {
-            level: candor_mail::LEVEL - 1,
+            level,
             ..Swarm::calm(random).with_moves()
         })
     }

@@ -137,7 +137,7 @@ impl Cluster {
         Self::settled(seed, |it| Swarm::calm(it).with_moves().with_operator())
     }
 
-    pub(super) fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+    pub(super) fn settled(seed: u64, swarm: impl FnOnce(&mut Random) -> Swarm) -> Self {
         let mut cluster = Self::new(seed, swarm);
         cluster.await_health();
         cluster.run_for(Duration::from_secs(2));
@@ -188,7 +188,7 @@ impl Cluster {
     }
 
     /// `CANDOR_SIM_SHIFT` is added to every seed, to show which tests pass only by luck.
-    fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+    fn new(seed: u64, swarm: impl FnOnce(&mut Random) -> Swarm) -> Self {
         let shift = std::env::var("CANDOR_SIM_SHIFT").map_or(Ok(0), |it| it.parse());
         let seed = seed + shift.expect("the shift is a number");
         let mut random = Random::seed_from_u64(seed);

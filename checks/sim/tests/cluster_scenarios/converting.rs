@@ -5,12 +5,12 @@ use super::*;
 #[test]
 fn a_conversion_loses_nothing_whenever_its_active_dies() {
     for seed in 0..3 {
-        let mut cluster = Cluster::calm_before_upgrade(seed);
+        let mut cluster = Cluster::calm_before_upgrade(seed, 2);
         for _ in 0..300 {
             assert!(cluster.deliver_to(NodeId(0), 0, 500).is_some());
         }
         for node in candor_sim::cluster::MACHINES {
-            cluster.tell_level(node, 3);
+            cluster.tell_level(node, candor_mail::LEVEL);
         }
         for pause_ms in [0, 300, 600, 900] {
             let active = cluster.active().unwrap();

@@ -65,7 +65,7 @@ fn a_restored_word_counts_for_nothing() {
 #[test]
 fn nodes_roll_forward_half_way_back_and_forward_and_then_the_level_rises() {
     for seed in 0..2 {
-        let mut cluster = Cluster::calm_before_upgrade(seed);
+        let mut cluster = Cluster::calm_before_upgrade(seed, candor_mail::LEVEL - 1);
         let half = &MACHINES[..3];
         let steps = [&MACHINES[..], half, half].concat();
         for (step, node) in steps.into_iter().enumerate() {
