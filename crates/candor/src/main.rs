@@ -9,7 +9,6 @@ mod sabotage;
 use std::process::ExitCode;
 
 use candor_process as process;
-use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,7 +26,7 @@ fn run() -> anyhow::Result<()> {
     candor_cluster::Build { version, level }.declare();
     #[cfg(feature = "sabotage")]
     sabotage::switch_on()?;
-    cli::Arguments::parse().run()
+    cli::Arguments::read()?.run()
 }
 
 fn main() -> ExitCode {

@@ -23,6 +23,8 @@ pub enum Command {
         #[command(flatten)]
         order: Order,
         /// The disk that was there is gone for good. Its copies start anew on this one
+        // Ends the wait for a lost disk. Off, since one that is only unmounted still has its copies.
+        // Give it once that disk is gone. Nothing was measured: journal/several-disks.md.
         #[arg(long)]
         replace: bool,
     },

@@ -4,10 +4,12 @@ mod app_password;
 pub mod archive;
 mod certify;
 pub mod client;
+mod consent;
 mod coordinator;
 mod database;
 mod disk_orders;
 mod disks;
+mod doctor;
 mod doubt;
 mod fault;
 mod fleet;
@@ -42,7 +44,8 @@ use candor_process::say;
 use candor_replica::NodeId;
 use candor_server as server;
 use clap::builder::RangedU64ValueParser;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap_complete::Shell;
 use reqwest::Method;
 
 use crate::dev;
@@ -61,6 +64,9 @@ use client::Target;
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// On a terminal, do not ask before anything is destroyed
+    #[arg(long, short, global = true, display_order = 900)]
+    yes: bool,
 }
 
 #[derive(Subcommand)]
@@ -73,12 +79,17 @@ enum Command {
     Init(init::Options),
     /// Issue or renew a node's certificate
     Certify(certify::Options),
+    /// Check this host: its kernel and disks, and a node's config, etcd and peers
+    Doctor(doctor::Options),
     /// Run one node, or manage the nodes
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     Node {
         /// A file that `candor init` wrote
         #[arg(long, value_name = "FILE", required = true)]
         config: Option<PathBuf>,
+        /// Only check the config and the files that it names
+        #[arg(long)]
+        check: bool,
         #[command(subcommand)]
         command: Option<node::Command>,
     },
@@ -181,9 +192,21 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Print the script with which a shell completes these commands
+    Completions { shell: Shell },
 }
 
 impl Arguments {
+    /// Exits on bad usage, and fails if the operator thinks better of it.
+    pub fn read() -> anyhow::Result<Self> {
+        let matches = Self::command().get_matches();
+        let arguments = Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+        if !arguments.yes {
+            consent::ask(&matches)?;
+        }
+        Ok(arguments)
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         // What these write holds mail, hashes or addresses.
         if let Command::Node { command: None, .. } | Command::Dev(_) | Command::Restore(_) =
@@ -194,6 +217,7 @@ impl Arguments {
         let mut builder = match self.command {
             Command::Node {
                 config: Some(config),
+                check: false,
                 command: None,
             } => return server::run(&config),
             Command::Drill(_) | Command::Migrate(_) => tokio::runtime::Builder::new_multi_thread(),
@@ -218,7 +242,9 @@ impl Command {
                 command: Some(command),
                 ..
             } => command.run().await,
-            Self::Node { .. } => unreachable!("a node makes its own runtime"),
+            Self::Node { config, .. } => doctor::check_config(&config.unwrap_or_default()),
+            Self::Doctor(options) => doctor::run(options).await,
+            Self::Completions { shell } => print_completions(shell),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
             Self::Disk { command, target } => command.run(&target.client()?).await,
             Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
@@ -248,6 +274,14 @@ impl Command {
             } => switchover(&target, database, to.map(NodeId)).await,
         }
     }
+}
+
+fn print_completions(shell: Shell) -> anyhow::Result<()> {
+    // The library panics if its reader goes away.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "candor", &mut script);
+    say(String::from_utf8(script)?.trim_end());
+    Ok(())
 }
 
 async fn switchover(target: &Target, database: u32, to: Option<NodeId>) -> anyhow::Result<()> {

@@ -245,12 +245,8 @@ impl Doors {
     }
 }
 
-/// For IMAP and LMTP. Clients must never take the descriptors that disk and peers need.
-fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
-    let wanted = [
-        config.limits.imap_connections,
-        config.limits.lmtp_connections,
-    ];
+/// The descriptors that a node needs beside those of IMAP and LMTP.
+pub fn reserved_files(config: &Config) -> u64 {
     let layout = config.cluster.layout();
     let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let files = (copies.count() * FileKind::ALL.len()) as u64;
@@ -261,7 +257,16 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);
     let relay = config.delivery.relay.as_ref();
-    let kept = kept + relay.map_or(0, |_| filter::Relay::MAX_CONNECTIONS as u64);
+    kept + relay.map_or(0, |_| filter::Relay::MAX_CONNECTIONS as u64)
+}
+
+/// For IMAP and LMTP. Clients must never take the descriptors that disk and peers need.
+fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
+    let wanted = [
+        config.limits.imap_connections,
+        config.limits.lmtp_connections,
+    ];
+    let kept = reserved_files(config);
     let (room, total) = (
         open_files.unwrap_or(u64::MAX).saturating_sub(kept),
         wanted.iter().sum(),

@@ -11,6 +11,7 @@ mod listener;
 mod memory;
 mod mounts;
 mod parting;
+mod preflight;
 mod proxy;
 mod read_path;
 mod seldom;
@@ -41,6 +42,7 @@ use shutdown::Shutdown;
 use tls::NodeTls;
 
 pub use listener::bind;
+pub use preflight::Preflight;
 
 const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 

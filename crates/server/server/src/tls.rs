@@ -26,6 +26,18 @@ pub struct NodeTls {
 
 impl NodeTls {
     pub fn start(config: &Config) -> anyhow::Result<Self> {
+        let tls = Self::load(config)?;
+        for (purpose, files) in &tls.certificates {
+            tokio::spawn(follow(
+                purpose,
+                files.clone(),
+                signal(SignalKind::hangup())?,
+            ));
+        }
+        Ok(tls)
+    }
+
+    pub fn load(config: &Config) -> anyhow::Result<Self> {
         let mut tls = Self::default();
         if let Some(files) = &config.tls.mail {
             let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -48,13 +60,6 @@ impl NodeTls {
             let connector = Connector::load(files.ca.clone(), files.own.clone())?;
             tls.certificates.push(("etcd", connector.files()));
             tls.etcd = Some(connector);
-        }
-        for (purpose, files) in &tls.certificates {
-            tokio::spawn(follow(
-                purpose,
-                files.clone(),
-                signal(SignalKind::hangup())?,
-            ));
         }
         Ok(tls)
     }
