@@ -12,5 +12,8 @@ a disk that lied every six minutes was never drained. And a restart, which a bad
 The spell is saved in `disk-lies` as lengths of time, not as dates. So no clock is trusted, and the time that the node is down does not count as honest. The file lies on the accused disk, and is
 written again each minute. A new disk has none.
 
+At first the name came from memory, and the file followed within a quarter second. A kill in between cleared a name that the status had shown. Now the name needs the saved spell too
+(`Lies::is_named`), and so comes up to that much later. A disk that answers the write with an error is named all the same, or it could keep its actives by failing more.
+
 **A handover to an empty copy** was fixed with it. A seeded copy is an acker long before it has its pages. It now says so (`is_filling`), and comes last in a handover and in a failover. An active
 that is only slow or lying keeps the database rather than give it to such a copy. `Ack::is_sound` would not do: one page that all copies have lost makes every copy unsound.

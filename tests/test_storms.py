@@ -38,12 +38,12 @@ class FewLies(ClusterCase):
             self.cluster.command("verify", 0)
             wait_until(lambda: liar.count("pages_detected") > episode, "the lost page to be found")
         wait_until(lambda: liar.count("disk_lies"), "the disk to be known as a liar")
+        self.assertIn('"episodes":3', (liar.data / "disk-lies").read_text())
         wait_until(lambda: not self.cluster.active_on(liar), "the active to leave the liar")
         self.assertEqual(liar.count("pages_detected"), 3)
         self.assertEqual(len(liar.imap(address(0)).bodies()), 3)
         self.assert_copies_identical()
 
-        wait_until(lambda: '"episodes":3' in (liar.data / "disk-lies").read_text(), "it to be saved")
         liar.kill()
         liar.start()
         self.cluster.wait_healthy()
@@ -95,6 +95,7 @@ class RandomLies(LyingCase):
         wait_until(lambda: not self.cluster.active_on(liar), "the actives to leave the liar")
         # A storm moves them sooner than the third episode, which keeps them away.
         wait_until(lambda: liar.count("disk_lies"), "the disk to be known as a liar")
+        self.assertIn('"episodes":3', (liar.data / "disk-lies").read_text())
         self.assertFalse(self.cluster.active_on(liar))
         for honest in self.cluster.others(liar):
             self.assertEqual([honest.count("disk_lies"), honest.count("pages_detected")], [0, 0])

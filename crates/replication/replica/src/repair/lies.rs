@@ -23,26 +23,47 @@ pub struct LyingSpell {
 }
 
 impl LyingSpell {
-    pub(super) fn is_held_against_disk(self) -> bool {
+    fn is_held_against_disk(self) -> bool {
         self.episodes > EPISODES_TOLERATED
             && self.since_last_episode < self.length.max(MIN_TIME_TO_FORGIVE)
     }
 }
 
 /// The spell as it was at some time.
+#[derive(Clone, Copy, Default)]
+struct DatedSpell(Option<LyingSpell>, Duration);
+
+impl DatedSpell {
+    fn at(self, now: Duration) -> Option<LyingSpell> {
+        let mut spell = self.0?;
+        spell.since_last_episode =
+            (spell.since_last_episode).saturating_add(now.saturating_sub(self.1));
+        (spell.since_last_episode < SPELL_ENDS_AFTER).then_some(spell)
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Lies(Option<(LyingSpell, Duration)>);
+pub(super) struct Lies {
+    found: DatedSpell,
+    /// What a restart would recall. None where nobody saves spells.
+    saved: Option<DatedSpell>,
+}
 
 impl Lies {
     pub fn spell(&self, now: Duration) -> Option<LyingSpell> {
-        let (mut spell, as_of) = self.0?;
-        spell.since_last_episode =
-            (spell.since_last_episode).saturating_add(now.saturating_sub(as_of));
-        (spell.since_last_episode < SPELL_ENDS_AFTER).then_some(spell)
+        self.found.at(now)
     }
 
-    pub fn recall(&mut self, spell: LyingSpell, now: Duration) {
-        self.0 = Some((spell, now));
+    /// A disk gets its name only once a restart would keep that.
+    pub fn is_named(&self, now: Duration) -> bool {
+        let is_held = |it: DatedSpell| it.at(now).is_some_and(LyingSpell::is_held_against_disk);
+        is_held(self.found) && self.saved.is_none_or(is_held)
+    }
+
+    pub fn note_saved(&mut self, spell: Option<LyingSpell>, as_of: Duration) {
+        if self.saved.replace(DatedSpell(spell, as_of)).is_none() {
+            self.found = DatedSpell(spell, as_of);
+        }
     }
 
     pub fn note_lie(&mut self, now: Duration) {
@@ -56,7 +77,7 @@ impl Lies {
             length: last.length.saturating_add(last.since_last_episode),
             since_last_episode: Duration::ZERO,
         };
-        self.recall(spell, now);
+        self.found = DatedSpell(Some(spell), now);
     }
 }
 
@@ -66,9 +87,16 @@ mod tests {
 
     const MINUTE: Duration = Duration::from_secs(60);
 
-    fn is_named(lies: &Lies, now: Duration) -> bool {
-        lies.spell(now)
-            .is_some_and(LyingSpell::is_held_against_disk)
+    #[test]
+    fn a_disk_is_named_only_once_a_restart_would_keep_the_name() {
+        let (mut lies, now) = (Lies::default(), 2 * MINUTE);
+        lies.note_saved(None, Duration::ZERO);
+        (0..3).for_each(|minute| lies.note_lie(minute * MINUTE));
+        assert!(!lies.is_named(now));
+        let (saved, mut restarted) = (lies.spell(now), Lies::default());
+        lies.note_saved(saved, now);
+        restarted.note_saved(saved, Duration::ZERO);
+        assert!(lies.is_named(now) && restarted.is_named(Duration::ZERO));
     }
 
     #[test]
@@ -77,7 +105,7 @@ mod tests {
             let mut lies = Lies::default();
             for minute in 0..10 * minutes_apart {
                 let now = minute * MINUTE;
-                assert_eq!(is_named(&lies, now), minute > 2 * minutes_apart);
+                assert_eq!(lies.is_named(now), minute > 2 * minutes_apart);
                 if minute % minutes_apart == 0 {
                     lies.note_lie(now);
                 }
@@ -89,9 +117,9 @@ mod tests {
     fn one_burst_is_forgiven_after_ten_minutes_and_forgotten_after_a_day() {
         let mut lies = Lies::default();
         (0..15).for_each(|second| lies.note_lie(Duration::from_secs(second)));
-        assert!(is_named(&lies, 10 * MINUTE) && !is_named(&lies, 11 * MINUTE));
+        assert!(lies.is_named(10 * MINUTE) && !lies.is_named(11 * MINUTE));
         let next_day = SPELL_ENDS_AFTER + MINUTE;
         lies.note_lie(next_day);
-        assert!(!is_named(&lies, next_day));
+        assert!(!lies.is_named(next_day));
     }
 }

@@ -316,7 +316,7 @@ impl Pacer {
     }
 
     pub fn disk_keeps_lying(&self, now: Duration) -> bool {
-        self.lies(now).is_some_and(LyingSpell::is_held_against_disk)
+        self.0.lock().lies.is_named(now)
     }
 
     /// For the node to save, so that a restart does not clear the disk's name.
@@ -324,8 +324,9 @@ impl Pacer {
         self.0.lock().lies.spell(now)
     }
 
-    pub fn recall_lies(&self, spell: LyingSpell, now: Duration) {
-        self.0.lock().lies.recall(spell, now);
+    /// What the node has saved. The first call is at its start, and restores that spell.
+    pub fn note_saved_lies(&self, spell: Option<LyingSpell>, as_of: Duration) {
+        self.0.lock().lies.note_saved(spell, as_of);
     }
 }
 

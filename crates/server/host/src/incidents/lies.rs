@@ -1,4 +1,5 @@
 //! Carries the disk's spell of lies over a restart, in the file `disk-lies` of the data folder.
+//! The disk is named a liar only once that is saved.
 //!
 //! That disk may lose the file too, so it is written again every minute while the spell lasts.
 
@@ -29,16 +30,17 @@ enum Saved {
 pub(crate) fn keep_spell(host: &Host, volume: &Volume) {
     let path = volume.path.join(FILE);
     let saved = fs::read(&path).ok();
-    if let Some(Saved::First(spell)) = saved.and_then(|it| serde_json::from_slice(&it).ok()) {
-        volume.pacer.recall_lies(spell, host.now().monotonic);
-    }
+    let saved = saved.and_then(|it| serde_json::from_slice(&it).ok());
+    let spell = saved.map(|Saved::First(spell)| spell);
+    volume.pacer.note_saved_lies(spell, host.now().monotonic);
     tokio::spawn(keep_saving(host.clone(), volume.pacer.clone(), path));
 }
 
 async fn keep_saving(host: Host, pacer: Pacer, path: PathBuf) {
     let (mut saved_episodes, mut saved_at) = (None, Instant::now());
     loop {
-        let spell = pacer.lies(host.now().monotonic);
+        let now = host.now().monotonic;
+        let spell = pacer.lies(now);
         let episodes = spell.map(|it| it.episodes);
         if episodes != saved_episodes || (spell.is_some() && saved_at.elapsed() >= SAVE_AGAIN_AFTER)
         {
@@ -46,6 +48,8 @@ async fn keep_saving(host: Host, pacer: Pacer, path: PathBuf) {
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || save(&path, spell)).await {
                 tracing::warn!(%error, "cannot save that this disk has lied");
             }
+            // Even after an error: a disk must not keep its good name by refusing the file.
+            pacer.note_saved_lies(spell, now);
             (saved_episodes, saved_at) = (episodes, Instant::now());
         }
         tokio::time::sleep(LOOK_EVERY).await;
