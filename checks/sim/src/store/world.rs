@@ -175,6 +175,7 @@ impl World {
                 self.totals.hit(Path::PageFaultFound);
             }
             Event::Missing(page) => self.evidence.page_reported(page, true, &event),
+            Event::Overwritten(_) => {}
             Event::Repaired(page) => self.repaired(page),
             Event::Finding(finding) => {
                 let is_justified = self

@@ -1,5 +1,6 @@
 //! Work that an operator asks of one copy, and waits for.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_store::{CheckReport, PageId, Position};
@@ -51,6 +52,8 @@ struct Running {
     chore: Chore,
     stage: Stage,
     report: ChoreReport,
+    /// Bad pages that were written anew before any repair, and whether each was known to be lost.
+    overwritten: BTreeMap<PageId, bool>,
     progress: (u64, Duration),
 }
 
@@ -74,6 +77,7 @@ impl Chores {
             chore,
             stage: Stage::CatchingUp,
             report: ChoreReport::default(),
+            overwritten: BTreeMap::new(),
             progress: (0, cx.now),
         });
     }
@@ -90,6 +94,14 @@ impl Chores {
                 running.report.findings = check.findings.iter().map(ToString::to_string).collect();
                 running.stage =
                     Stage::Repairing(check.bad_pages.iter().map(|bad| bad.page).collect());
+            }
+        }
+    }
+
+    pub fn overwritten(&mut self, page: PageId, is_lost: bool) {
+        for running in &mut self.running {
+            if matches!(running.stage, Stage::Checking | Stage::Repairing(_)) {
+                *running.overwritten.entry(page).or_default() |= is_lost;
             }
         }
     }
@@ -145,12 +157,18 @@ impl Running {
                 store.start_check();
                 self.stage = Stage::Checking;
             }
+            Stage::Repairing(_) if store.has_untold_events() => return false,
             Stage::Repairing(left) => {
                 while let Some(&page) = left.last() {
-                    match store.pending().contains(page.0) {
-                        true if repair.fetcher.is_exhausted(page) => self.report.unrepairable += 1,
-                        true => break,
-                        false => {}
+                    match (
+                        store.pending().contains(page.0),
+                        self.overwritten.get(&page),
+                    ) {
+                        (true, _) if !repair.fetcher.is_exhausted(page) => break,
+                        (true, _) | (false, Some(true)) => self.report.unrepairable += 1,
+                        // Neither repaired nor lost. A slightly later check would have found it sound.
+                        (false, Some(false)) => self.report.bad -= 1,
+                        (false, None) => {}
                     }
                     left.pop();
                 }

@@ -234,6 +234,9 @@ impl Replica {
                 self.repair.fault_found(cx, fault);
             }
             Event::Missing(_) => {}
+            Event::Overwritten(page) => {
+                (self.chores).overwritten(page, self.repair.is_lost(cx, page))
+            }
             Event::Repaired(page) => self.repair.page_repaired(cx, page),
             Event::Inspected(id) => {
                 self.repair.fetcher.inspected(cx, id);

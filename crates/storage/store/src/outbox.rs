@@ -22,6 +22,8 @@ pub enum Event {
     Fault(PageFault),
     /// A page that was expected to be out of date, after seeding or an earlier fault, is.
     Missing(PageId),
+    /// A faulty page was written anew before its contents were found. `Repaired` follows.
+    Overwritten(PageId),
     /// A good image of a faulty or missing page is on its way to the disk.
     Repaired(PageId),
     /// Damage to the log, the map or the root, which the copy can run in spite of.
@@ -77,6 +79,10 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn push(&mut self, event: Event) {
         self.events.push_back(event);
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
     }
 
     pub fn pop(&mut self) -> Option<Event> {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use candor_disk::{Buffer, DatabaseId, Disk, FileKind, MemoryDisk};
 use candor_disk::{Fault, FaultOptions, FaultyDisk, Rule};
 use candor_replica::{
-    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, DataFolderId,
+    Action, Assignment, Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest,
+    DataFolderId,
 };
 use candor_replica::{Input, Message, NodeId, Pacer, RepairSettings, Replica, TICK};
 use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Store};
@@ -16,6 +17,7 @@ use crate::tests::support::address;
 use crate::*;
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const VERIFY: ChoreId = ChoreId(1);
 const RUN_UNTIL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Trio {
@@ -25,6 +27,8 @@ pub struct Trio {
     pub laggard: Option<NodeId>,
     pub changed: Vec<AccountKey>,
     pub has_grown: HasGrown,
+    /// Of the verifications that have ended.
+    pub verified: Vec<ChoreReport>,
     config: Config,
     disks: [FaultyDisk<MemoryDisk>; 3],
     copies: BTreeMap<NodeId, Database>,
@@ -46,6 +50,7 @@ impl Trio {
             laggard: None,
             changed: Vec::new(),
             has_grown: HasGrown::default(),
+            verified: Vec::new(),
             config: Config {
                 log_bytes: 32 << 20,
                 ..Config::new(DatabaseId(0), Identity([1; 16]))
@@ -124,6 +129,12 @@ impl Trio {
         }
         self.run_for(Duration::from_secs(1));
         self.copies.retain(|&node, _| Some(node) == self.laggard);
+    }
+
+    pub fn start_verifying(&mut self) {
+        let (through, verify) = (self.active().replica().store().applied().position, true);
+        let chore = |node| (node, Input::Chore(VERIFY, Chore { through, verify }));
+        self.inputs.extend(NODES.map(chore));
     }
 
     fn all_but_the_laggard(&self) -> Vec<NodeId> {
@@ -383,6 +394,9 @@ impl Trio {
         let input = match output {
             Output::Reply(ticket, result) => return drop(self.replies.insert(ticket, result)),
             Output::Changed(account) => return self.changed.push(account),
+            Output::Action(Action::ChoreDone(VERIFY, report)) => {
+                return self.verified.extend(report);
+            }
             Output::Broken(problem) => panic!("{problem}"),
             Output::Action(Action::Failed(error)) => panic!("{error}"),
             Output::Action(Action::Io(id, request)) => (

@@ -123,6 +123,11 @@ impl Cases {
         }
     }
 
+    pub fn have_all_failed(&self, page: PageId, peers: &[NodeId]) -> bool {
+        let refused = self.open.get(&page).map(|case| &case.incident.refused);
+        refused.is_some_and(|it| peers.iter().all(|peer| it.contains_key(peer)))
+    }
+
     /// For a page that is sound again. Without a source, a later version can only be an overwrite.
     /// That loses nothing if a peer was merely out of reach.
     pub fn note_version(&mut self, page: PageId, version: Lsn, peers: &[NodeId]) {

@@ -222,6 +222,12 @@ impl Repair {
         cx.cases.open(fault, cx.now);
     }
 
+    /// Every source that is up has failed the page, or every peer has.
+    pub fn is_lost(&self, cx: &Context, page: PageId) -> bool {
+        self.fetcher.is_exhausted(page)
+            || cx.coordinator.known.is_some() && cx.cases.have_all_failed(page, &cx.peers())
+    }
+
     pub fn page_repaired(&mut self, cx: &mut Context, page: PageId) {
         self.fetcher.repaired(page);
         if cx.store.pending().is_empty() {

@@ -124,6 +124,9 @@ impl Pager {
     ) {
         let (page, wanted) = (change.page, self.wanted(change.page));
         let mut damaged = self.states.take_damaged(page).expect("the caller looked");
+        if change.fresh {
+            out.push(Event::Overwritten(page));
+        }
         damaged.recent.push(change);
         if let Damage::Ahead { found } = damaged.fault.damage
             && found >= wanted.version

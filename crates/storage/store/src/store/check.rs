@@ -71,6 +71,11 @@ impl Store {
             .map(|check| (check.next, check.report.pages))
     }
 
+    /// Whether something has happened that [`Self::poll`] has yet to tell.
+    pub fn has_untold_events(&self) -> bool {
+        self.out.has_events()
+    }
+
     pub(super) fn restart_check(&mut self) {
         if let Some(check) = &mut self.check {
             *check = Check::default();
