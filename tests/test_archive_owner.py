@@ -1,7 +1,6 @@
 """Only the cluster that owns an archive writes to it, and a restore knows how far that has got."""
 
 import contextlib
-import datetime
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -148,7 +147,7 @@ class Completeness(OwnerCase):
         self.assertIn("complete only up to", result.stderr)
         self.assertEqual(self.all_mail(self.restore("restored", "--at", quiet)), expected)
 
-    def test_no_user_is_restored_to_a_time_within_a_long_change(self):
+    def test_a_user_is_restored_to_a_time_within_a_long_change(self):
         self.begin(faulty_disks=True)
         session = self.enterContext(contextlib.closing(self.cluster.living().imap(USER)))
         session.ok(multiappend("INBOX", [mail.message(f"m{n}", 200) for n in range(2999)]))
@@ -160,13 +159,17 @@ class Completeness(OwnerCase):
         with ThreadPoolExecutor() as pool:
             expunge = pool.submit(session.ok, "EXPUNGE")
             time.sleep(2.5)
-            during = datetime.datetime.now(datetime.UTC).isoformat()
+            self.deliver([USER])
+            during = moment()
             self.assertFalse(expunge.done())
             expunge.result()
         for node in self.cluster.nodes:
             node.fault("clear")
-        self.assert_refused("long change", "user restore", USER, "--at", during)
-        self.assertIn("3,000 messages", self.succeed("user restore", USER, "--at", before))
+        for at, expected in ((during, "3,001 messages"), (before, "3,000 messages")):
+            session.ok("SELECT INBOX")
+            session.ok("STORE 1:* +FLAGS.SILENT (\\Deleted)")
+            session.ok("EXPUNGE")
+            self.assertIn(expected, self.succeed("user restore", USER, "--at", at))
 
 
 class SecondRestore(OwnerCase):

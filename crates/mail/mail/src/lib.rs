@@ -31,7 +31,7 @@ pub use folder::skips::{SKIPPED_UIDS, may_have_skipped};
 pub use folder::validity::{LIFT_STEP_SECONDS, lift as uid_validity_lift};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
-pub use offline::{Offline, Unanswered};
+pub use offline::{LongChange, Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(feature = "testing")]
 pub use schema::fuzzing::read_as_every_record;

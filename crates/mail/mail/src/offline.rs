@@ -1,14 +1,19 @@
 //! Answers queries from pages that are not a running copy's, such as an archive's.
+//!
+//! If the pages hold half of a long change, that is finished in memory first, as an active would finish it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use candor_store::{Epoch, Interrupt, PAYLOAD_BYTES, PageId, Payload};
-use candor_store::{ReadPages, VerifiedPage};
+use candor_store::{ReadPages, VerifiedPage, WritePages};
+use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
-use crate::job::Stop;
+use crate::job::{Stop, Stride};
 use crate::request;
-use crate::{Query, Refusal, Reply, Request};
+use crate::schema::{Holding, Intent, ReceiptId, keys, records};
+use crate::{Address, FolderId, Query, Refusal, Reply, Request};
 
 /// 128 MiB, and several times what one job may touch.
 const MAX_LOADED_PAGES: usize = 8192;
@@ -18,22 +23,43 @@ pub struct Offline {
     timeline: Epoch,
     /// `None` was never written.
     loaded: BTreeMap<PageId, Option<VerifiedPage>>,
+    /// What finishing long changes has written. It is index pages only, since they move no content.
+    changed: Images,
 }
+
+type Images = BTreeMap<PageId, Box<Payload>>;
 
 #[derive(Debug)]
 pub enum Unanswered {
     /// [`Offline::load`] these, and ask again.
     Needs(Vec<PageId>),
     Refused(Refusal),
-    /// A long change was under way, so the mailbox is neither as before it nor as after it.
-    Unfinished,
     /// The pages make no sense.
     Broken(String),
 }
 
+/// A long change that is under way.
+#[derive(PartialEq)]
+pub struct LongChange {
+    id: ReceiptId,
+    /// The folders that it holds, each with the UIDs that it gives out. Empty if it holds the whole mailbox.
+    pub folders: Vec<(FolderId, Range<u32>)>,
+}
+
+impl Unanswered {
+    fn new(stop: Stop, wanted: Vec<PageId>) -> Self {
+        match stop {
+            Stop::Interrupted(Interrupt::Wait) => Self::Needs(wanted),
+            Stop::Refused(refusal) => Self::Refused(refusal),
+            stop => Self::Broken(stop.to_string()),
+        }
+    }
+}
+
 struct Attempt<'a> {
     pages: &'a Offline,
-    wanted: Vec<PageId>,
+    wanted: &'a mut Vec<PageId>,
+    written: Images,
 }
 
 impl Offline {
@@ -41,6 +67,7 @@ impl Offline {
         Self {
             timeline,
             loaded: BTreeMap::new(),
+            changed: Images::new(),
         }
     }
 
@@ -51,38 +78,125 @@ impl Offline {
         self.loaded.extend(pages);
     }
 
-    pub fn query(&self, request: &Request, query: &Query) -> Result<Reply, Unanswered> {
-        let mut attempt = Attempt {
-            pages: self,
-            wanted: Vec::new(),
+    pub fn query(&mut self, request: &Request, query: &Query) -> Result<Reply, Unanswered> {
+        let mut wanted = Vec::new();
+        let outcome = match self.attempt_query(request, query, &mut wanted) {
+            Err(Stop::Unfinished) => (self.finish_long_change(&request.account, &mut wanted))
+                .and_then(|()| self.attempt_query(request, query, &mut wanted)),
+            outcome => outcome,
         };
-        let mut outcome = request::query(&mut attempt, request, query, self.timeline, 0, false);
-        // A restore starts with the names, and wants all of the mailbox or none.
-        if outcome.is_ok() && matches!(query, Query::Names { .. }) {
-            outcome = Mailbox::open(&mut attempt, &request.account).and(outcome);
+        outcome.map_err(|stop| Unanswered::new(stop, wanted))
+    }
+
+    /// Ask before any query of that account, which may finish it.
+    pub fn long_change(&self, account: &Address) -> Result<Option<LongChange>, Unanswered> {
+        let mut wanted = Vec::new();
+        let found = find_long_change(&mut Attempt::new(self, &mut wanted), account);
+        found.map_err(|stop| Unanswered::new(stop, wanted))
+    }
+
+    fn attempt_query(
+        &self,
+        request: &Request,
+        query: &Query,
+        wanted: &mut Vec<PageId>,
+    ) -> Result<Reply, Stop> {
+        let mut attempt = Attempt::new(self, wanted);
+        let reply = request::query(&mut attempt, request, query, self.timeline, 0, false)?;
+        // A restore starts with the names, and wants all of the mailbox in one state.
+        if matches!(query, Query::Names { .. }) {
+            Mailbox::open(&mut attempt, &request.account)?;
         }
-        outcome.map_err(|stop| match stop {
-            Stop::Unfinished => Unanswered::Unfinished,
-            Stop::Interrupted(Interrupt::Wait) => Unanswered::Needs(attempt.wanted),
-            Stop::Refused(refusal) => Unanswered::Refused(refusal),
-            stop => Unanswered::Broken(stop.to_string()),
-        })
+        Ok(reply)
+    }
+
+    /// Each step is kept, so a call that lacked a page goes on where it stopped.
+    fn finish_long_change(
+        &mut self,
+        account: &Address,
+        wanted: &mut Vec<PageId>,
+    ) -> Result<(), Stop> {
+        loop {
+            wanted.clear();
+            let mut attempt = Attempt::new(self, wanted);
+            let progress = request::resume(&mut attempt, account, Stride::USUAL)?;
+            let written = attempt.written;
+            self.changed.extend(written);
+            if progress == Progress::Done {
+                return Ok(());
+            }
+        }
     }
 
     fn get(&self, page: PageId) -> Option<&Payload> {
+        if let Some(changed) = self.changed.get(&page) {
+            return Some(changed);
+        }
         Some((self.loaded.get(&page)?.as_ref()).map_or(&BLANK, |it| it.payload()))
+    }
+}
+
+fn find_long_change(pages: &mut Attempt, account: &Address) -> Result<Option<LongChange>, Stop> {
+    let mailbox = Mailbox::find(pages, account)?;
+    let Some(mailbox) = mailbox.filter(|it| it.header.has_long_change) else {
+        return Ok(None);
+    };
+    let Intent { receipt: id, .. } = records::require(pages, mailbox.tree()?, keys::INTENT)?;
+    let holding: Option<Holding> = records::get(pages, mailbox.tree()?, keys::HOLDING)?;
+    let held = holding
+        .into_iter()
+        .flat_map(|it| [it.source, it.target])
+        .flatten();
+    let folders = held.map(|it| {
+        (
+            it.id,
+            it.uid_next.0.saturating_sub(it.arrivals as u32)..it.uid_next.0,
+        )
+    });
+    let folders = folders.collect();
+    Ok(Some(LongChange { id, folders }))
+}
+
+impl<'a> Attempt<'a> {
+    fn new(pages: &'a Offline, wanted: &'a mut Vec<PageId>) -> Self {
+        let written = Images::new();
+        Self {
+            pages,
+            wanted,
+            written,
+        }
     }
 }
 
 impl ReadPages for Attempt<'_> {
     fn read(&mut self, page: PageId) -> Result<&Payload, Interrupt> {
         self.prefetch(page);
-        self.pages.get(page).ok_or(Interrupt::Wait)
+        let written = self.written.get(&page).map(|it| &**it);
+        written.or(self.pages.get(page)).ok_or(Interrupt::Wait)
     }
 
     fn prefetch(&mut self, page: PageId) {
-        if self.pages.get(page).is_none() && !self.wanted.contains(&page) {
+        let is_here = self.written.contains_key(&page) || self.pages.get(page).is_some();
+        if !is_here && !self.wanted.contains(&page) {
             self.wanted.push(page);
         }
+    }
+}
+
+impl WritePages for Attempt<'_> {
+    fn edit(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
+        if !self.written.contains_key(&page) {
+            let image = Box::new(*self.read(page)?);
+            self.written.insert(page, image);
+        }
+        self.written
+            .get_mut(&page)
+            .map(|it| &mut **it)
+            .ok_or(Interrupt::Wait)
+    }
+
+    fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
+        self.written.insert(page, Box::new(BLANK));
+        self.edit(page)
     }
 }

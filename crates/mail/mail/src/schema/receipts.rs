@@ -10,7 +10,7 @@ use crate::{Uid, UidSet, UidValidity};
 
 record! {
     /// What every sending of one change has in common.
-    #[derive(Clone, Copy)]
+    #[derive(Clone, Copy, PartialEq)]
     struct ReceiptId {
         1 => origin: NodeId,
         2 => run: u64,

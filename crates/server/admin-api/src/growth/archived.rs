@@ -3,15 +3,16 @@
 use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Address, Answer, Offline, Query, SlotTable};
+use candor_mail::{Address, Answer, Query, SlotTable};
 
 use crate::ApiError;
 use crate::archive::flush_one;
+use crate::user_restore::archived::Archived;
 use crate::user_restore::reader::{Reader, unexpected};
 
 pub async fn slot_table(snapshot: Snapshot) -> Result<Option<SlotTable>, ApiError> {
-    let (pages, anyone) = (Offline::new(snapshot.timeline()), Address::anyone());
-    match (Reader::Then(Box::new((snapshot, pages)), &anyone).ask(Query::Slots)).await? {
+    let (mut archived, anyone) = (Archived::new(snapshot), Address::anyone());
+    match (Reader::Then(&mut archived, &anyone).ask(Query::Slots)).await? {
         Answer::Slots(report) => Ok(report.table),
         _ => Err(unexpected()),
     }

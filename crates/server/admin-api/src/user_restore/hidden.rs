@@ -96,6 +96,7 @@ pub(super) async fn list(reader: &mut Reader<'_>) -> Result<Vec<Hidden>, ApiErro
                 folder: FolderId(0),
                 uid: Uid(0),
                 unfiled: Some(Unfiled::Hidden(found.id)),
+                precedes_long_change: false,
                 flags: found.flags,
                 date: found.date,
                 bytes: found.bytes,

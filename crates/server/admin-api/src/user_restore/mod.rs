@@ -5,6 +5,7 @@
 //! its date and bytes. So one that was moved is not doubled, and a second run goes on where the
 //! first stopped.
 
+pub(crate) mod archived;
 mod fenced;
 mod hidden;
 mod outbox;
@@ -21,13 +22,14 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_archive::{ArchiveError, UnixMs};
 use candor_login::EXTERNAL;
-use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
+use candor_mail::{Account, Address, Answer, Change, Folder, Query, Refusal};
 use candor_mail::{INBOX, InternalDate, Revival, SEPARATOR, ScriptEdit, Uses};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
+use archived::Archived;
 use fenced::Fenced;
 use reader::{Inventory, Message, Reader};
 
@@ -114,8 +116,10 @@ async fn restore(
                    Is the folder the same on every node?";
         return Err(ApiError::Archive(why.to_owned()));
     }
-    let pages = Offline::new(snapshot.timeline());
-    let mut then = Reader::Then(Box::new((snapshot, pages)), &user);
+    let mut archived = Archived::new(snapshot);
+    let snapshot_at = |at| history.snapshot(database, host.identity(database), at);
+    (archived.find_start_of_long_change(&user, at, snapshot_at)).await?;
+    let mut then = Reader::Then(&mut archived, &user);
     let (account, was) = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(account, was)) => (account, was),
         Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) => {

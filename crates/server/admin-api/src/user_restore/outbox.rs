@@ -23,6 +23,7 @@ pub(super) async fn find_gone(
             folder: FolderId(0),
             uid: Uid(0),
             unfiled: Some(Unfiled::Outbox(queued.redirect.id)),
+            precedes_long_change: false,
             flags: Flags::default(),
             date: queued.date,
             bytes: queued.bytes,

@@ -3,23 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::body::Bytes;
-use candor_archive::Snapshot;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
-use candor_mail::{HiddenId, SendingId, Uid, UidSet, Unanswered};
-use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query, Request};
+use candor_mail::{HiddenId, SendingId, Uid, UidSet};
+use candor_mail::{MAX_DESCRIBED, ModSeq, Operation, PIECE_BYTES, Query, Request};
 use candor_store::Epoch;
 
+use super::archived::Archived;
 use super::set_aside::OpenCopy;
 use crate::ApiError;
 
 const MAX_LISTING_ROUNDS: usize = 64;
-const UNFINISHED: &str = "at that time the account was in the middle of a long change, such as a large \
-    EXPUNGE. Nothing was changed. Give a time before that began";
 
 pub(crate) enum Reader<'a> {
     Now(&'a Host, &'a Address),
-    Then(Box<(Snapshot, Offline)>, &'a Address),
+    Then(&'a mut Archived, &'a Address),
     SetAside(&'a mut OpenCopy, &'a Address),
     #[cfg(test)]
     Local(&'a mut (dyn FnMut(Query) -> Answer + Send)),
@@ -31,6 +29,8 @@ pub(crate) struct Message {
     pub uid: Uid,
     /// If present, the message has no folder or UID.
     pub unfiled: Option<Unfiled>,
+    /// It is read from before the long change that was under way.
+    pub precedes_long_change: bool,
     pub flags: Flags,
     pub date: InternalDate,
     pub bytes: u64,
@@ -63,29 +63,34 @@ impl Reader<'_> {
             operation: Operation::Query(query.clone()),
             watch: None,
         };
-        let ((snapshot, pages), request) = match self {
-            Self::Now(host, address) => return Ok(host.call(request(address)).await?.answer),
-            Self::SetAside(copy, address) => return copy.query(&request(address), &query).await,
-            Self::Then(then, address) => (&mut **then, request(address)),
-            #[cfg(test)]
-            Self::Local(answer) => return Ok(answer(query)),
-        };
-        loop {
-            match pages.query(&request, &query) {
-                Ok(reply) => return Ok(reply.answer),
-                Err(Unanswered::Needs(wanted)) => pages.load(snapshot.read(&wanted).await?),
-                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
-                Err(Unanswered::Unfinished) => {
-                    return Err(ApiError::ArchiveRefused(UNFINISHED.into()));
-                }
-                Err(Unanswered::Broken(problem)) => return Err(ApiError::Archive(problem)),
+        match self {
+            Self::Now(host, address) => Ok(host.call(request(address)).await?.answer),
+            Self::SetAside(copy, address) => copy.query(&request(address), &query).await,
+            Self::Then(then, address) => {
+                let request = request(address);
+                Ok(then
+                    .read(|pages| pages.query(&request, &query))
+                    .await?
+                    .answer)
             }
+            #[cfg(test)]
+            Self::Local(answer) => Ok(answer(query)),
         }
+    }
+
+    pub async fn inventory(&mut self) -> Result<Inventory, ApiError> {
+        let mut inventory = self.list_all().await?;
+        if let Self::Then(then, address) = self
+            && let Some((change, before)) = &mut then.amid
+        {
+            inventory.undo(change, Reader::Then(before, address).list_all().await?);
+        }
+        Ok(inventory)
     }
 
     /// A message that is moved meanwhile is in neither folder's list. So each further round lists the
     /// UIDs that have been given out since, until one finds them all.
-    pub async fn inventory(&mut self) -> Result<Inventory, ApiError> {
+    async fn list_all(&mut self) -> Result<Inventory, ApiError> {
         let (mut messages, mut listed_until) = (BTreeMap::new(), BTreeMap::new());
         for _ in 0..MAX_LISTING_ROUNDS {
             let (names, folders) = self.folders().await?;
@@ -181,6 +186,7 @@ impl Reader<'_> {
                     folder,
                     uid: found.uid,
                     unfiled: None,
+                    precedes_long_change: false,
                     flags: found.flags,
                     date: found.date,
                     bytes: found.bytes,
@@ -229,7 +235,17 @@ impl Reader<'_> {
                 length: PIECE_BYTES as u64,
             },
         };
-        let Answer::Content(packed) = self.ask(query).await? else {
+        let answer = match self {
+            Self::Then(
+                Archived {
+                    amid: Some((_, before)),
+                    ..
+                },
+                address,
+            ) if message.precedes_long_change => Reader::Then(before, address).ask(query).await?,
+            _ => self.ask(query).await?,
+        };
+        let Answer::Content(packed) = answer else {
             return Err(unexpected());
         };
         let piece = packed.unpack_from(offset).ok();

@@ -299,9 +299,6 @@ impl OpenCopy {
                     self.pages.load(read.map_err(ApiError::Archive)?.1);
                     continue;
                 }
-                Err(Unanswered::Unfinished) => {
-                    "the copy ends amid a long change of this account".to_owned()
-                }
                 Err(Unanswered::Broken(problem)) => problem,
             };
             return Err(ApiError::Archive(problem));

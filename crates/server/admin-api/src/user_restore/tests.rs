@@ -24,6 +24,7 @@ fn inventory(name: &str, bytes: u64) -> Inventory {
     };
     let message = Message {
         unfiled: None,
+        precedes_long_change: false,
         folder: id,
         uid,
         flags: Flags::default(),

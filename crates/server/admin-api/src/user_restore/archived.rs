@@ -1,0 +1,106 @@
+//! An account as the archive has it at some time, also in the middle of a long change.
+//!
+//! Nobody has seen a long change that is under way, so the folders that it holds count as they were
+//! just before it began, with the mail that has come since: journal/bugs/restore-amid-a-long-change.md.
+
+use candor_archive::{ArchiveError, Snapshot, UnixMs};
+use candor_mail::{Address, FolderId, LongChange, Offline, Uid, Unanswered};
+
+use super::reader::Inventory;
+use crate::ApiError;
+
+const FIRST_STEP_BACK_MS: u64 = 1024;
+
+pub(crate) struct Archived {
+    snapshot: Snapshot,
+    pages: Offline,
+    /// The long change that was under way, and the database just before that began.
+    pub(super) amid: Option<(LongChange, Box<Archived>)>,
+}
+
+impl Archived {
+    pub fn new(snapshot: Snapshot) -> Self {
+        let pages = Offline::new(snapshot.timeline());
+        Self {
+            snapshot,
+            pages,
+            amid: None,
+        }
+    }
+
+    pub(super) async fn read<T>(
+        &mut self,
+        job: impl Fn(&mut Offline) -> Result<T, Unanswered>,
+    ) -> Result<T, ApiError> {
+        loop {
+            let wanted = match job(&mut self.pages) {
+                Ok(found) => return Ok(found),
+                Err(Unanswered::Needs(wanted)) => wanted,
+                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
+                Err(Unanswered::Broken(problem)) => return Err(ApiError::Archive(problem)),
+            };
+            self.pages.load(self.snapshot.read(&wanted).await?);
+        }
+    }
+
+    /// Sets `amid`. No record has the millisecond at which a long change began, so that is searched for.
+    pub(super) async fn find_start_of_long_change<F>(
+        &mut self,
+        user: &Address,
+        at: UnixMs,
+        snapshot_at: impl Fn(UnixMs) -> F,
+    ) -> Result<(), ApiError>
+    where
+        F: Future<Output = Result<Snapshot, ArchiveError>>,
+    {
+        let Some(change) = self.read(|pages| pages.long_change(user)).await? else {
+            return Ok(());
+        };
+        let (mut before_ms, mut during_ms, mut step_ms) = (0, at.0, FIRST_STEP_BACK_MS);
+        while during_ms - before_ms > 1 {
+            let tried_ms = during_ms - step_ms.min((during_ms - before_ms) / 2);
+            step_ms = step_ms.saturating_mul(4);
+            let found = match snapshot_at(UnixMs(tried_ms)).await {
+                Err(ArchiveError::NoRestorePoint { .. }) => None,
+                snapshot => Self::new(snapshot?).read(|it| it.long_change(user)).await?,
+            };
+            match found.as_ref() == Some(&change) {
+                true => during_ms = tried_ms,
+                false => before_ms = tried_ms,
+            }
+        }
+        let before = snapshot_at(UnixMs(before_ms)).await.map_err(|error| {
+            ApiError::Archive(format!(
+                "the account was amid a long change then, and its start can't be read: {error}"
+            ))
+        })?;
+        self.amid = Some((change, Box::new(Self::new(before))));
+        Ok(())
+    }
+}
+
+impl Inventory {
+    /// Takes the change out of an inventory that was made after it had been finished.
+    pub(super) fn undo(&mut self, change: &LongChange, mut before: Inventory) {
+        (before.messages.values_mut()).for_each(|it| it.precedes_long_change = true);
+        if change.folders.is_empty() {
+            *self = before;
+            return;
+        }
+        let is_held = |id: FolderId| change.folders.iter().any(|it| it.0 == id);
+        let has_come_since = |id: FolderId, uid: Uid| {
+            let is_old = (before.folders.iter()).any(|it| it.id == id && uid < it.uid_next);
+            !is_old && !(change.folders.iter()).any(|it| it.0 == id && it.1.contains(&uid.0))
+        };
+        (self.messages).retain(|_, it| !is_held(it.folder) || has_come_since(it.folder, it.uid));
+        before.messages.retain(|_, it| is_held(it.folder));
+        self.messages.append(&mut before.messages);
+        for folder in before.folders.into_iter().filter(|it| is_held(it.id)) {
+            if self.folders.iter().all(|it| it.id != folder.id) {
+                let name = before.names.iter().find(|it| it.name == folder.name);
+                self.names.extend(name.cloned());
+                self.folders.push(folder);
+            }
+        }
+    }
+}
