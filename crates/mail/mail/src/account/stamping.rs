@@ -27,9 +27,13 @@ pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
         // No mail waits for a damaged page here.
         && unless_damaged(records::first_key(pages, TREE, KeyRange::prefix(STAMPED_TO)))?.is_some()
     {
-        TREE.put(pages, STAMPED_TO, &[])?;
+        begin_again(pages)?;
     }
     Ok(())
+}
+
+pub(crate) fn begin_again(pages: &mut dyn WritePages) -> Result<()> {
+    Ok(TREE.put(pages, STAMPED_TO, &[])?)
 }
 
 /// At a damaged page it rests until the next call.

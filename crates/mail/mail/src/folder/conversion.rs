@@ -7,19 +7,21 @@
 //! | `has_runs` and `converted_chunks` | runs | runs, while the index is deleted |
 //! | `has_runs` | runs | runs |
 //!
-//! One walk through the directory converts all. Its place is saved with each step.
+//! One walk through the directory converts all. Its place is saved with each step. Should that page be
+//! lost, a mark beside the database's level has the walk begin again.
 
 use candor_store::{PAGE_BYTES, ReadPages, WritePages};
 use candor_tree::{KeyRange, Progress, Tree};
 
 use crate::account::graveyard::TREE;
-use crate::account::{directory, disk_space};
+use crate::account::{directory, disk_space, stamping};
 use crate::folder::flag_runs::{self, RUNS_LEVEL};
 use crate::folder::rows::Rows;
 use crate::handover::table;
 use crate::job::Result;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
+use crate::request::receipts;
 use crate::schema::keys::{self, ChangeList};
 use crate::schema::{CHUNK_UIDS, Conversion, FlagChunk, FolderState, Intent, RunFlags, Task};
 use crate::schema::{level, records};
@@ -27,6 +29,9 @@ use crate::{Address, FolderId, Uid};
 
 /// In the graveyard, during the walk.
 const KEY: &[u8] = &[30];
+/// Among the receipts, until the walk has ended. If they are lost so is the level, which then rises again.
+const UNFINISHED: &[u8] = &[30];
+const UNFINISHED_MARK_LEVEL: u64 = 4;
 /// Keys of the index that go together. They fill less than a leaf.
 const INDEX_KEYS: usize = 256;
 /// Of finding an account and reading its first pages from the disk, in the units of a meter.
@@ -36,13 +41,19 @@ const STEP_BYTES: u64 = 16 * PAGE_BYTES as u64;
 
 /// Before the database's level is raised to `level`.
 pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
-    if level < RUNS_LEVEL || level::allows(pages, RUNS_LEVEL)? {
+    if level < RUNS_LEVEL || level::allows(pages, level)? {
         return Ok(());
     }
     let first_account =
         unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?;
+    if first_account == Some(None) {
+        return Ok(());
+    }
+    if level >= UNFINISHED_MARK_LEVEL {
+        receipts::TREE.put(pages, UNFINISHED, &[])?;
+    }
     // Mailboxes work unconverted, so no mail waits for a damaged page here.
-    match first_account != Some(None) && unless_damaged(under_way(pages))?.is_some() {
+    match unless_damaged(under_way(pages))?.is_some() {
         true => records::put(pages, TREE, KEY, &Conversion::default()),
         false => Ok(()),
     }
@@ -65,7 +76,10 @@ pub(crate) fn note_arrival(pages: &mut dyn WritePages, tree: Tree) -> Result<()>
 }
 
 pub(crate) fn under_way(pages: &mut dyn ReadPages) -> Result<Option<Conversion>> {
-    records::get(pages, TREE, KEY)
+    match records::get(pages, TREE, KEY)? {
+        None => Ok((receipts::TREE.get(pages, UNFINISHED)?).map(|_| Conversion::default())),
+        saved => Ok(saved),
+    }
 }
 
 /// `Done` at the end of a walk. If that has skipped an account, the next step begins another.
@@ -90,11 +104,17 @@ pub(crate) fn step(
         return Ok(Progress::More);
     }
     disk_space::require_for_entries(pages, STEP_BYTES)?;
+    if TREE.get(pages, KEY)?.is_none() {
+        stamping::begin_again(pages)?;
+    }
     let addresses = directory::list(pages, walk.after.as_ref())?;
     if addresses.is_empty() {
         match walk.has_skipped {
             true => records::put(pages, TREE, KEY, &Conversion::default())?,
-            false => records::delete(pages, TREE, KEY)?,
+            false => {
+                records::delete(pages, TREE, KEY)?;
+                receipts::TREE.delete(pages, UNFINISHED)?;
+            }
         }
         return Ok(Progress::Done);
     }

@@ -86,3 +86,26 @@ fn a_quarantined_mailbox_is_converted_by_a_later_walk() {
     trio.run_for(10 * SECOND);
     assert!(!is_converting(&mut trio));
 }
+
+#[test]
+fn a_conversion_ends_though_the_page_with_its_place_is_lost() {
+    for is_lost_first in [true, false] {
+        let (mut trio, inbox) = with_mail();
+        let graveyard = [account::graveyard::TREE.root()];
+        if is_lost_first {
+            trio.lose(&graveyard);
+        }
+        trio.change(ANN, Change::RaiseLevel { to: 4 }).unwrap();
+        if !is_lost_first {
+            trio.lose(&graveyard);
+        }
+        trio.scrubs = true;
+        trio.run_for(400 * SECOND);
+        assert!(!is_converting(&mut trio));
+
+        let start = trio.active().log_end();
+        trio.change(ANN, add(inbox, set(EVERY), Flags::DRAFT))
+            .unwrap();
+        assert!(trio.active().log_end() - start < 100_000);
+    }
+}
