@@ -17,7 +17,7 @@ class FixtureCase(ClusterCase):
         fixtures.enter(self.folder / "home")
         for part in ("archive", "etcd", "restored"):
             self.addCleanup(shutil.rmtree, HOME / part, ignore_errors=True)
-        self.addCleanup(lambda: [shutil.rmtree(it) for it in HOME.glob("cluster/node*/data")])
+        self.addCleanup(lambda: [shutil.rmtree(it) for it in HOME.glob("cluster/node*/d[ai]*")])
         self.seen = fixtures.unpack(name)
         self.cluster = fixtures.new_cluster(**options)
         self.addCleanup(self.cluster.destroy)
@@ -62,9 +62,11 @@ class FixtureCase(ClusterCase):
 
 
 class Settled(FixtureCase):
+    fixture = "633bdd2-settled"
+
     def setUp(self):
         super().setUp()
-        self.unpack("633bdd2-settled", archive_key=ARCHIVE_KEY)
+        self.unpack(self.fixture, archive_key=ARCHIVE_KEY)
 
     def test_all_is_as_clients_saw_it_and_takes_changes(self):
         self.cluster.start()
@@ -127,6 +129,23 @@ class Settled(FixtureCase):
         self.assertEqual(contents(self.state(user)), contents(earlier["accounts"][user]))
         self.succeed("archive flush")
         self.succeed("archive verify")
+
+
+class Grown(Settled):
+    fixture = "ec6ae22c-grown"
+
+    def assert_as_seen(self):
+        def is_converted():
+            upgrade = self.cluster.living().admin("GET", "/v1/upgrade")
+            return not any(upgrade[f"databases_{it}"] for it in ("behind", "unknown", "converting"))
+
+        super().assert_as_seen()
+        wait_until(is_converted, "the conversion")
+        super().assert_as_seen()
+        self.assertEqual(fixtures.searches(self.cluster.living(), "years@example.test"), self.seen["searches"])
+        self.assertEqual({it: self.cluster.database_of(it) for it in self.seen["databases"]}, self.seen["databases"])
+        for node in self.cluster.nodes:
+            self.assertEqual({it["disk"] for it in node.copies().values()}, {1, 2})
 
 
 class Interrupted(FixtureCase):

@@ -121,3 +121,11 @@ def account_state(node: Node, user: str) -> dict[str, Any]:
     }
     sieve.ok("LOGOUT")
     return state
+
+
+def searches(node: Node, user: str) -> list[list[str]]:
+    """The answers to commands that summaries serve."""
+    commands = ('SEARCH SUBJECT "pic 19"', 'SEARCH TEXT "topic 28"', "SORT (SUBJECT) UTF-8 ALL")
+    with contextlib.closing(node.imap(user, PASSWORD)) as session:
+        session.ok("EXAMINE INBOX")
+        return [[it.decode() for it in session.ok(f"UID {command}").untagged] for command in commands]
