@@ -1,7 +1,7 @@
 //! The part of one node's admin API that the benchmarks use.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::fmt::Display;
 use std::path::Path;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct Status {
 
 #[derive(Deserialize)]
 pub struct NodeStatus {
+    pub id: u32,
+    pub up: bool,
     pub suspected: Option<Value>,
 }
 
@@ -84,7 +86,7 @@ impl Status {
 
 impl Admin {
     /// With a CA, it uses TLS.
-    pub fn new(address: SocketAddr, token: &str, ca: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn new(address: impl Display, token: &str, ca: Option<&Path>) -> anyhow::Result<Self> {
         let client = reqwest::Client::builder()
             .no_proxy()
             .timeout(REQUEST_TIMEOUT);

@@ -1,7 +1,7 @@
 //! A throwaway `candor dev` cluster, or one that already runs. Dropping the first kind ends its
 //! processes and deletes its data.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -39,6 +39,8 @@ struct Manifest {
 #[derive(Deserialize)]
 pub struct Node {
     pub id: u32,
+    /// The name in its certificates. With this, only the ports of the addresses count.
+    pub host: Option<String>,
     pub imap: SocketAddr,
     pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
@@ -58,6 +60,27 @@ pub struct Node {
 }
 
 impl Node {
+    fn look_up_host(&mut self) -> anyhow::Result<()> {
+        let Some(host) = &self.host else {
+            return Ok(());
+        };
+        let found = (host.as_str(), 0).to_socket_addrs().ok();
+        let found = found.and_then(|mut all| all.find(|it| it.is_ipv4() == self.imap.is_ipv4()));
+        let ip = found
+            .with_context(|| format!("{host} has no address"))?
+            .ip();
+        let plain = [&mut self.imap, &mut self.lmtp, &mut self.peer];
+        (plain.into_iter().chain(&mut self.imaps)).for_each(|it| it.set_ip(ip));
+        Ok(())
+    }
+
+    fn admin_address(&self) -> String {
+        match &self.host {
+            Some(host) => format!("{host}:{}", self.admin.port()),
+            None => self.admin.to_string(),
+        }
+    }
+
     pub fn kill(&self) -> anyhow::Result<()> {
         Ok(kill_process(
             Pid::from_raw(self.pid).context("no process id")?,
@@ -179,13 +202,14 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         let text = std::fs::read(manifest).with_context(|| format!("cannot read {manifest:?}"))?;
         let Manifest {
-            nodes,
+            mut nodes,
             admin_token,
             ca_file,
         } = serde_json::from_slice(&text)?;
+        nodes.iter_mut().try_for_each(Node::look_up_host)?;
         let admins = nodes
             .iter()
-            .map(|it| Admin::new(it.admin, &admin_token, ca_file.as_deref()));
+            .map(|it| Admin::new(it.admin_address(), &admin_token, ca_file.as_deref()));
         Ok(Self {
             admins: admins.collect::<Result<_, _>>()?,
             nodes,

@@ -15,5 +15,6 @@ pub mod pressure;
 pub mod refill;
 pub mod scale;
 pub mod sick_server;
+pub mod spread;
 pub mod storm;
 pub mod wide;

@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{folders, idle, logins, mixes, refill, scale, sick_server, storm, wide};
+use candor_bench::{folders, idle, logins, mixes, refill, scale, sick_server, spread, storm, wide};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -17,6 +17,9 @@ enum Command {
     Scale(scale::Options),
     /// A fleet's shape on one machine: the waits while one server is sick. Needs root and etcd
     Fleet(sick_server::Options),
+    /// A fleet on separate machines, driven from many others
+    #[command(subcommand)]
+    Spread(spread::Step),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
     /// Bring a node back with an empty disk under load, and time the mail and the refill
@@ -43,6 +46,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Peak(options) => mixes::peak::run(options).await,
             Command::Fleet(options) => sick_server::run(options).await,
             Command::Scale(options) => scale::run(options).await,
+            Command::Spread(step) => spread::run(step).await,
             Command::Refill(options) => refill::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,

@@ -136,13 +136,24 @@ impl Imap {
                 }
                 text += &rest;
             }
-            if let Some(count) = exists(&text)? {
-                self.exists = count;
-            } else if text.ends_with(" EXPUNGE") {
-                self.exists = (self.exists.checked_sub(1)).context("EXPUNGE in an empty folder")?;
-            }
+            self.keep_count(&text)?;
             responses.push(Response { text, literals });
         }
+    }
+
+    /// While idling: waits for any one line, and keeps [`Self::exists`] up to date.
+    pub async fn hear(&mut self) -> anyhow::Result<()> {
+        let line = self.connection.line().await?;
+        self.keep_count(&line)
+    }
+
+    fn keep_count(&mut self, response: &str) -> anyhow::Result<()> {
+        if let Some(count) = exists(response)? {
+            self.exists = count;
+        } else if response.ends_with(" EXPUNGE") {
+            self.exists = (self.exists.checked_sub(1)).context("EXPUNGE in an empty folder")?;
+        }
+        Ok(())
     }
 }
 

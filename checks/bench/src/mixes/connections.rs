@@ -1,6 +1,7 @@
 //! Connections to the server, which are kept for the next operation, and patience with its refusals.
 
-use std::net::SocketAddr;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use candor_client::{QuickAck, Stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::cluster::{Cluster, PASSWORD};
 
@@ -73,6 +75,8 @@ impl<T> Pool<T> {
 
 pub struct Doors {
     all: Vec<Door>,
+    /// For certificates that have a name, and not the address.
+    names: HashMap<IpAddr, ServerName<'static>>,
     retries: AtomicU64,
 }
 
@@ -80,13 +84,27 @@ impl Doors {
     pub fn new(all: Vec<Door>) -> Self {
         Self {
             all,
+            names: HashMap::new(),
             retries: AtomicU64::new(0),
         }
     }
 
+    pub fn learn_names(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        for node in &cluster.nodes {
+            if let Some(host) = node.host.clone() {
+                self.names.insert(node.imap.ip(), host.try_into()?);
+            }
+        }
+        Ok(())
+    }
+
+    fn name_of(&self, server: SocketAddr) -> ServerName<'static> {
+        (self.names.get(&server.ip()).cloned()).unwrap_or(server.ip().into())
+    }
+
     pub async fn sender(&self, door: usize) -> anyhow::Result<Lmtp> {
         let (stream, door) = self.connect(door, |it| it.lmtp).await?;
-        let name = door.lmtp.ip().into();
+        let name = self.name_of(door.lmtp);
         match &door.tls {
             Some(tls) => Lmtp::greet_with_tls(stream, |plain| tls.connect(name, plain)).await,
             None => Lmtp::greet(stream).await,
@@ -97,7 +115,7 @@ impl Doors {
     pub async fn session(&self, door: usize, address: &str) -> anyhow::Result<Imap> {
         let (stream, door) = self.connect(door, |it| it.imap).await?;
         let stream: Box<dyn Stream> = match &door.tls {
-            Some(tls) => Box::new(tls.connect(door.imap.ip().into(), stream).await?),
+            Some(tls) => Box::new(tls.connect(self.name_of(door.imap), stream).await?),
             None => Box::new(stream),
         };
         let mut session = Imap::log_in(stream, address, PASSWORD).await?;

@@ -15,6 +15,11 @@ use super::users::{Sample, Users};
 use crate::load::{Arrivals, UserId, Zipf};
 
 const BULK_CLIENTS: usize = 64;
+/// Each mailbox gets this many, which are then doubled by `COPY`. That is quick, and makes as many
+/// index pages as deliveries would. Copies share their bodies.
+const LETTERS_A_USER: usize = 7;
+/// By turns: from 224 to 3,584 messages, and 660 on average.
+const DOUBLINGS: [usize; 16] = [6, 5, 7, 5, 6, 5, 8, 5, 6, 5, 7, 5, 5, 9, 5, 5];
 
 #[derive(Default)]
 pub struct Record {
@@ -79,6 +84,18 @@ where
         }
     };
     in_parallel((0..BULK_CLIENTS).map(client)).await.map(drop)
+}
+
+/// Leaves the user with hundreds to thousands of messages, and a session.
+pub async fn fill_inbox(users: Arc<Users>, user: UserId) -> anyhow::Result<()> {
+    for _ in 0..LETTERS_A_USER {
+        users.deliver_one(user).await?;
+    }
+    users.connect(user).await?;
+    for _ in 0..DOUBLINGS[user.0 % DOUBLINGS.len()] {
+        users.double_inbox(user).await?;
+    }
+    Ok(())
 }
 
 /// One message for everybody, and then more by popularity until there are that many bytes.

@@ -65,6 +65,7 @@ struct Message {
     id: Option<MessageId>,
     stored_bytes: Option<usize>,
     is_seen: bool,
+    is_copy: bool,
     is_being_flagged: bool,
     /// Which of the inbox's flag changes was its last.
     flag_change: u64,
@@ -88,6 +89,11 @@ pub struct Mailbox {
 impl Mailbox {
     pub fn now(&self) -> Moment {
         self.now
+    }
+
+    /// Exact only once an audit has begun.
+    pub fn count(&self) -> u32 {
+        self.live.len() as u32
     }
 
     pub fn begin_delivery(&mut self, id: MessageId, digest: Digest) {
@@ -120,8 +126,13 @@ impl Mailbox {
         for uid in self.live.clone() {
             self.grow();
             *self.message(Uid(self.now.saved)) = self.message(uid).clone();
+            self.message(Uid(self.now.saved)).is_copy = true;
             self.copies += 1;
         }
+    }
+
+    pub fn is_copy(&mut self, uid: Uid) -> bool {
+        self.message(uid).is_copy
     }
 
     /// The highest UID that there can be.

@@ -12,7 +12,7 @@ mod mailbox;
 mod meter;
 pub(crate) mod mix;
 pub mod peak;
-mod report;
+pub(crate) mod report;
 mod search;
 pub(crate) mod server;
 pub(crate) mod storm;

@@ -1,5 +1,7 @@
 //! The users, and their operations. An error from here is a wrong answer or none, and ends the run.
 
+mod idlers;
+
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -113,6 +115,13 @@ impl Users {
                 .collect(),
             doors: Doors::new(doors),
             next_message: AtomicU64::new(0),
+        }
+    }
+
+    /// Gives the users the accounts from that number up.
+    pub fn number_from(&mut self, first: usize) {
+        for (user, number) in self.all.iter_mut().zip(first..) {
+            user.address = user_address(number);
         }
     }
 
@@ -408,6 +417,15 @@ impl Users {
 
     /// Once all is quiet: reads every byte and flag of the inbox, on a new connection.
     pub async fn audit(&self, user: UserId) -> anyhow::Result<()> {
+        self.audit_with(user, Items::Everything).await
+    }
+
+    /// The same, but it only lists the messages that [`Self::double_inbox`] made.
+    pub async fn audit_deliveries(&self, user: UserId) -> anyhow::Result<()> {
+        self.audit_with(user, Items::Summary).await
+    }
+
+    async fn audit_with(&self, user: UserId, of_copies: Items) -> anyhow::Result<()> {
         let user = &self.all[user.0];
         user.sessions.close_idle();
         let work = async {
@@ -415,8 +433,12 @@ impl Users {
             let session = user.sessions.take().context("no session")?;
             let uids = user.mailbox.lock().begin_audit(session.imap.exists())?;
             user.sessions.keep(session);
-            for some in uids.chunks(AUDITED_AT_ONCE) {
-                timeout(RETRY_TIMEOUT, self.fetch(user, Items::Everything, some)).await??;
+            let (copies, delivered): (Vec<_>, _) =
+                (uids.into_iter()).partition(|&uid| user.mailbox.lock().is_copy(uid));
+            for (items, uids) in [(Items::Everything, delivered), (of_copies, copies)] {
+                for some in uids.chunks(AUDITED_AT_ONCE) {
+                    timeout(RETRY_TIMEOUT, self.fetch(user, items, some)).await??;
+                }
             }
             user.sessions.close_idle();
             user.mailbox.lock().end_audit()

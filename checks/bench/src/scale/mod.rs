@@ -243,7 +243,7 @@ impl Fleet {
     }
 }
 
-fn passwd_line(number: usize) -> String {
+pub(crate) fn passwd_line(number: usize) -> String {
     format!("{}:{PASSWORD_HASH}\n", user_address(number))
 }
 

@@ -173,7 +173,7 @@ async fn measure(
 }
 
 /// Returns once all copies are healthy, no node is suspected, and each preferred copy is active.
-async fn recover(cluster: &Cluster) -> Status {
+pub(crate) async fn recover(cluster: &Cluster) -> Status {
     let admin = cluster.admin(1);
     loop {
         if let Ok(status) = admin.status().await
@@ -204,7 +204,7 @@ fn median_sync(folder: &Path) -> anyhow::Result<Duration> {
 }
 
 /// With the time as the nodes' logs have it.
-fn say(news: &str) {
+pub(crate) fn say(news: &str) {
     let now = jiff::Timestamp::try_from(SystemTime::now()).unwrap_or_default();
     eprintln!("{now:.3} {news}");
 }

@@ -14,7 +14,7 @@ use super::{Options, say};
 use crate::cluster::{Cluster, PASSWORD, user_address};
 use crate::load::{Arrivals, UserId};
 use crate::mixes::connections::Door;
-use crate::mixes::loops::for_each_user;
+use crate::mixes::loops::{fill_inbox, for_each_user};
 use crate::mixes::mix::Mix;
 use crate::mixes::server::homes;
 use crate::mixes::users::{Sample, Users};
@@ -24,11 +24,6 @@ const SKEW: f64 = 0.5;
 /// A node with more under way is sent nothing, as a balancer would do.
 const MAX_UNDER_WAY_AT_VICTIM: usize = 2000;
 const IMPORTED_AT_ONCE: usize = 100;
-/// Each mailbox gets this many, which are then doubled by `COPY`. That is quick, and makes as many
-/// index pages as deliveries would. Copies share their bodies.
-const LETTERS_A_USER: usize = 7;
-/// By turns: from 224 to 3,584 messages, and 660 on average.
-const DOUBLINGS: [usize; 16] = [6, 5, 7, 5, 6, 5, 8, 5, 6, 5, 7, 5, 5, 9, 5, 5];
 const AUDIT_ONE_USER_IN: usize = 101;
 
 pub struct Traffic {
@@ -58,17 +53,7 @@ impl Traffic {
         let doors = Door::all_of(cluster)?;
         let users = Arc::new(Users::new(Mix::Provider, seed, SKEW, doors, door_of));
         say("loading mail");
-        for_each_user(&users, 0..count, |users, user| async move {
-            for _ in 0..LETTERS_A_USER {
-                users.deliver_one(user).await?;
-            }
-            users.connect(user).await?;
-            for _ in 0..DOUBLINGS[user.0 % DOUBLINGS.len()] {
-                users.double_inbox(user).await?;
-            }
-            Ok(())
-        })
-        .await?;
+        for_each_user(&users, 0..count, fill_inbox).await?;
         let admin = cluster.admin(1);
         try_join_all(status.databases.iter().map(|it| admin.checkpoint(it.id))).await?;
         Ok(Self {

@@ -1,0 +1,252 @@
+//! One driver: its share of the accounts, their idlers, the open loop, and the final reading.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::value_parser;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use super::Fleet;
+use super::record::{Outcome, Record, Route, Run, SLICES_A_SECOND, Work};
+use crate::cluster::{Cluster, allow_many_connections, user_address};
+use crate::load::{Arrivals, UserId};
+use crate::mixes::connections::Door;
+use crate::mixes::loops::{fill_inbox, for_each_user};
+use crate::mixes::mix::{Kind, Mix};
+use crate::mixes::report::is_limited;
+use crate::mixes::users::Users;
+use crate::sick_server::say;
+
+const SKEW: f64 = 0.5;
+/// They lie far apart, so that the next one is in another rack.
+const MAX_DOORS: usize = 8;
+/// A node with more under way is sent nothing, as a balancer would do. Those operations are counted.
+const MAX_UNDER_WAY_A_DOOR: usize = 1000;
+const USERS_AT_ONCE: usize = 32;
+const IDLER_TIMEOUT: Duration = Duration::from_secs(60);
+const FAILURES_TO_KEEP: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    fleet: Fleet,
+    /// This driver's number, from 0. As many drivers as nodes load all nodes evenly
+    #[arg(long)]
+    share: u32,
+    #[command(flatten)]
+    run: Run,
+    /// The accounts in each share, which must exist and have no mail. The first 2,000 stay connected
+    /// and get hundreds to thousands of messages. The others get mail and log in
+    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(10..))]
+    users: u32,
+    /// The number of share 0's first account. A second run on one fleet needs new accounts
+    #[arg(long, default_value_t = 0)]
+    first_account: usize,
+    /// This driver's operations a second, of the provider mix
+    #[arg(long, default_value_t = 1770, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    /// This driver's idling sessions, on its accounts by turns
+    #[arg(long, default_value_t = 0)]
+    idlers: usize,
+    /// Where to write the record
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+}
+
+struct Driver {
+    users: Arc<Users>,
+    /// For each user.
+    routes: Vec<Route>,
+    /// For each door. The users take the doors by turns.
+    room: Vec<Semaphore>,
+    start: Instant,
+    record: Mutex<Record>,
+    outcome: Mutex<Outcome>,
+}
+
+/// A user, and how many messages their idling session knows of.
+type Idler = (UserId, watch::Receiver<Option<u32>>);
+
+/// Returns whether every answer was right.
+pub async fn run(options: &Options) -> anyhow::Result<bool> {
+    let (share, run) = (options.share, &options.run);
+    ensure!(share < run.shares, "--share must be below --shares");
+    let start_at = SystemTime::UNIX_EPOCH + Duration::from_secs(run.start_at.into());
+    let lead = start_at.duration_since(SystemTime::now());
+    let start = Instant::now() + lead.ok().context("--start-at has passed")?;
+    let file = File::create(&options.record).context("cannot write the record")?;
+    allow_many_connections()?;
+
+    let driver = Arc::new(Driver::new(&options.fleet.open()?, options, start).await?);
+    say("loading mail");
+    driver.load_mail().await?;
+    say("gathering idlers");
+    let idlers = driver.gather_idlers(options.idlers).await?;
+    say("the load starts");
+    driver.outcome.lock().late_seconds = start.elapsed().as_secs_f64().ceil() as u64;
+    let earlier_retries = driver.users.doors.retries();
+    let end = start + Duration::from_secs(run.seconds.into());
+    driver.keep_up(options.rate.into(), end).await?;
+    driver.outcome.lock().retries = driver.users.doors.retries() - earlier_retries;
+    say("reading mail back");
+    driver.audit(idlers).await;
+
+    let (mut record, outcome) = (driver.record.lock(), driver.outcome.lock());
+    say(&format!("{outcome:?}"));
+    record.outcomes.insert(share, outcome.clone());
+    record.write(file)?;
+    Ok(outcome.failures == 0)
+}
+
+impl Driver {
+    async fn new(cluster: &Cluster, options: &Options, start: Instant) -> anyhow::Result<Self> {
+        let (share, count) = (options.share as usize, options.users as usize);
+        let (first, nodes) = (options.first_account + share * count, cluster.nodes.len());
+        let (all_doors, door_count) = (Door::all_of(cluster)?, nodes.min(MAX_DOORS));
+        let place_of = |door: usize| (share + door * nodes / door_count) % nodes;
+        let doors = (0..door_count).map(|it| all_doors[place_of(it)].clone());
+        let door_of = (0..door_count).cycle().take(count).collect();
+        let seed = getrandom::u64()?;
+        say(&format!("seed {seed}; looking the accounts up"));
+        let mut users = Users::new(Mix::Provider, seed, SKEW, doors.collect(), door_of);
+        users.number_from(first);
+        users.doors.learn_names(cluster)?;
+
+        let admin = cluster.admin(cluster.nodes[place_of(0)].id);
+        let databases = &admin.status().await?.databases;
+        let route = async |user| {
+            let database = admin.database_of(&user_address(first + user)).await?;
+            let home = databases.get(database as usize).and_then(|it| it.preferred);
+            anyhow::Ok(Route {
+                entry: (options.run).group_of(cluster.nodes[place_of(user % door_count)].id),
+                home: (options.run).group_of(home.context("a database prefers no node")?),
+            })
+        };
+        let routes = stream::iter(0..count).map(route).buffered(USERS_AT_ONCE);
+        Ok(Self {
+            users: Arc::new(users),
+            routes: routes.try_collect().await?,
+            room: Vec::from_iter((0..door_count).map(|_| Semaphore::new(MAX_UNDER_WAY_A_DOOR))),
+            start,
+            record: Mutex::new(Record::new(options.run.clone())),
+            outcome: Mutex::default(),
+        })
+    }
+
+    /// The first login also gives each account a password hash of its own.
+    async fn load_mail(&self) -> anyhow::Result<()> {
+        let load = |users: Arc<Users>, user: UserId| async move {
+            if user.0 < Mix::Provider.connected_users() {
+                return fill_inbox(users, user).await;
+            }
+            users.deliver_one(user).await?;
+            users.log_in_once(user).await
+        };
+        for_each_user(&self.users, 0..self.users.count(), load).await
+    }
+
+    async fn gather_idlers(self: &Arc<Self>, count: usize) -> anyhow::Result<Vec<Idler>> {
+        let begin = async |number| {
+            let (driver, user) = (self.clone(), UserId(number % self.users.count()));
+            let (sender, mut told) = watch::channel(None);
+            tokio::spawn(async move {
+                let Err(error) = driver.users.idle(user, sender).await;
+                driver.fail(&error);
+            });
+            let idling = timeout(IDLER_TIMEOUT, told.wait_for(Option::is_some)).await;
+            drop(idling.context("an idler cannot log in")?);
+            Ok((user, told))
+        };
+        let idlers = stream::iter(0..count).map(begin);
+        idlers.buffer_unordered(USERS_AT_ONCE).try_collect().await
+    }
+
+    /// Begins operations until the end, and waits for all of them.
+    async fn keep_up(self: &Arc<Self>, rate: f64, end: Instant) -> anyhow::Result<()> {
+        let (driver, (under_way, mut all_ended)) = (self.clone(), mpsc::channel::<()>(1));
+        let arrivals = Arrivals::start(rate, getrandom::u64()?, move |random, intended| {
+            let (driver, under_way) = (driver.clone(), under_way.clone());
+            let mut random = ChaCha8Rng::from_rng(random);
+            async move {
+                driver.act(&mut random, intended).await;
+                drop(under_way);
+            }
+        });
+        sleep_until(end).await;
+        drop(arrivals);
+        all_ended.recv().await;
+        Ok(())
+    }
+
+    async fn act(&self, random: &mut ChaCha8Rng, intended: Instant) {
+        let admit = |user: UserId| {
+            let permit = self.room[user.0 % self.room.len()].try_acquire();
+            (permit.inspect_err(|_| self.note(user, Work::Unsent, intended, Duration::ZERO))).ok()
+        };
+        match self.users.act_if(random, intended, admit).await {
+            Ok(Some(sample)) => {
+                let work = match sample.kind {
+                    _ if !is_limited(&sample) => Work::Other,
+                    Kind::Deliver => Work::Save,
+                    _ => Work::Open,
+                };
+                self.note(sample.user, work, intended, sample.latency());
+            }
+            Ok(None) => {}
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    fn note(&self, user: UserId, work: Work, intended: Instant, wait: Duration) {
+        if let Some(since) = intended.checked_duration_since(self.start)
+            && let number = (since * SLICES_A_SECOND).as_secs() as usize
+            && let Some(slice) = self.record.lock().slices.get_mut(number)
+        {
+            slice.waits((self.routes[user.0], work)).add(wait);
+        }
+    }
+
+    /// The run goes on, since the other drivers count on this one's load.
+    fn fail(&self, error: &anyhow::Error) {
+        let mut outcome = self.outcome.lock();
+        outcome.failures += 1;
+        if outcome.first_failures.len() < FAILURES_TO_KEEP {
+            say(&format!("FAILED: {error:#}"));
+            outcome.first_failures.push(format!("{error:#}"));
+        }
+    }
+
+    /// Every acknowledged message must be there once and whole, and every idler must know of it.
+    async fn audit(&self, idlers: Vec<Idler>) {
+        let read_back = async |user| match self.users.audit_deliveries(user).await {
+            Ok(()) => {
+                self.outcome.lock().messages_read_back += u64::from(self.users.message_count(user));
+            }
+            Err(error) => self.fail(&error),
+        };
+        let users = stream::iter(0..self.users.count()).map(UserId);
+        users.for_each_concurrent(USERS_AT_ONCE, read_back).await;
+        if self.outcome.lock().failures > 0 {
+            return;
+        }
+        let deadline = Instant::now() + IDLER_TIMEOUT;
+        for (user, mut told) in idlers {
+            let count = self.users.message_count(user);
+            _ = timeout_at(deadline, told.wait_for(|it| *it == Some(count))).await;
+            match *told.borrow() {
+                Some(known) if known == count => self.outcome.lock().idlers += 1,
+                known => self.fail(&anyhow!(
+                    "{user:?} idles with {known:?} of {count} messages"
+                )),
+            }
+        }
+    }
+}
