@@ -1,8 +1,9 @@
-"""The built-in coordinator's disk loses writes to both of its files."""
+"""The coordinator loses the writes that recorded an operator's orders."""
 
 import json
 
 from harness.case import ClusterCase
+from harness.etcd import Etcd
 from harness.fleet import Fleet
 from harness.system import wait_until
 
@@ -31,3 +32,37 @@ class LostOrders(Fleet, ClusterCase):
         wait_until(self.is_draining, "the drain to be put back")
         self.order_and_lose("DELETE", 2)
         wait_until(lambda: not self.is_draining(), "the cancel to be put back")
+
+
+class ForgetfulEtcd(Fleet, ClusterCase):
+    def test_a_rebalancing_and_an_older_releases_drain_are_put_back(self):
+        etcd = Etcd(self.folder)
+        self.addCleanup(etcd.kill)
+        etcd.start()
+        self.start(nodes=4, databases=2, cache_mib=8, etcd=etcd.url).wait_healthy()
+        node = self.cluster.node(1)
+        key = next(key for key in etcd.contents() if key.endswith("/orders"))
+
+        def saved():
+            members = node.data / "members"
+            return members.read_text() if members.exists() else ""
+
+        def stored():
+            return json.loads(etcd.contents()[key])["orders"]
+
+        # A rebalancing cannot end while a node with copies is down.
+        self.cluster.node(3).kill()
+        for method, is_wanted in (("POST", True), ("DELETE", False)):
+            with self.subTest(method):
+                before = etcd.back_up()
+                wait_until(lambda m=method: node.http(m, "/v1/rebalance", f"Bearer {node.token}")[0] == 200, "it")
+                etcd.restore(before)
+                wait_until(lambda it=is_wanted: stored()["rebalancing"] == it, "the order to be put back")
+
+        # 633bdd2 recorded a drain without a count of its changes.
+        before, record = etcd.back_up(), json.loads(etcd.contents()[key])
+        record["orders"]["draining"] = [4]
+        etcd.ask("put", key, json.dumps(record))
+        wait_until(lambda: '{"4":1}' in saved(), "a node to save the drain")
+        etcd.restore(before)
+        wait_until(lambda: stored()["draining"] == [4], "the drain to be put back")

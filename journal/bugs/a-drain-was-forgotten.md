@@ -12,6 +12,9 @@
 None of the first three was built.
 
 **Fix.** `members` counts how often each node's drain has begun or ended. Counts merge by their maximum, so the nodes put them back as they do added and removed nodes,
-and an old disk revives no cancelled drain. A rebalancing can still be forgotten. It only leaves the copies where they are.
+and an old disk revives no cancelled drain.
+
+That first fix left out rebalancing, and drains that 633bdd2 had ordered, which had no count. Rebalancing now has one too, and a node gives a count to any order that it finds without.
+The asked node also saves an order before it confirms it.
 
 **Test.** `test_lost_orders`. It replaces a test of the coordinator alone, which no design could pass: it gave old files to a new server and a new client.

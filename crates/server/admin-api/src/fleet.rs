@@ -133,20 +133,32 @@ async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     }))
 }
 
+async fn give_order(
+    admin: &Admin,
+    mut change: impl FnMut(&mut Orders) -> Result<(), ApiError>,
+) -> Result<Orders, ApiError> {
+    let recall_and_change = |orders: &mut Orders| {
+        orders.recall(&admin.overseer.membership());
+        change(orders)
+    };
+    let orders = admin.coordinator.change_orders(recall_and_change).await?;
+    admin.overseer.save(&orders).await;
+    Ok(orders)
+}
+
 /// Answers once the order is recorded.
 async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
     let node = admin.node(id)?;
     let mut fleet = admin.overseer.observe(Orders::default()).await.fleet;
     // Checked within the swap, or two drains at once could each count on the other's node.
     let change = |orders: &mut Orders| {
-        orders.recall(&admin.overseer.membership());
         if !orders.set_draining(node, true) {
             return Ok(());
         }
         (fleet.nodes.iter_mut()).for_each(|it| it.is_draining = orders.draining.contains(&it.id));
         check_drain(&fleet, node).map_err(|refusal| ApiError::CannotDrain(node, refusal))
     };
-    Ok(Json(admin.coordinator.change_orders(change).await?))
+    Ok(Json(give_order(&admin, change).await?))
 }
 
 /// The copies that have left stay where they are now.
@@ -154,11 +166,10 @@ async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Order
     let (host, node) = (admin.host(), admin.node(id)?);
     let mut was_draining = false;
     let change = |orders: &mut Orders| {
-        orders.recall(&admin.overseer.membership());
         was_draining |= orders.set_draining(node, false);
         Ok::<_, ApiError>(())
     };
-    let orders = admin.coordinator.change_orders(change).await?;
+    let orders = give_order(&admin, change).await?;
     let is_leaving = |&id: &DatabaseId| {
         let moving = host.assignment(id).and_then(|it| it.moving);
         was_draining && moving.is_some_and(|it| it.leaving == node)
@@ -171,10 +182,10 @@ async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Order
 
 async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<Orders> {
     let change = |orders: &mut Orders| {
-        orders.rebalancing = is_wanted;
+        orders.set_rebalancing(is_wanted);
         Ok::<_, ApiError>(())
     };
-    Ok(Json(admin.coordinator.change_orders(change).await?))
+    Ok(Json(give_order(&admin, change).await?))
 }
 
 async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopVerdict> {

@@ -26,6 +26,9 @@ pub struct Membership {
     /// How often each node's drain has begun or ended. So it is odd while the node drains.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_changes: BTreeMap<NodeId, u64>,
+    /// The same for rebalancing. It is counted from level 4 on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rebalance_changes: Option<u64>,
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
@@ -65,13 +68,14 @@ impl Membership {
         self.token_hashes.extend(other.token_hashes.iter().cloned());
         self.reissued.extend(other.reissued.iter().cloned());
         self.link_keys.extend(&other.link_keys);
-        let mut has_later_drain = false;
+        let mut has_later_order = other.rebalance_changes > self.rebalance_changes;
+        self.rebalance_changes = self.rebalance_changes.max(other.rebalance_changes);
         for (&node, &changes) in &other.drain_changes {
             let own = self.drain_changes.entry(node).or_default();
-            has_later_drain |= changes > *own;
+            has_later_order |= changes > *own;
             *own = changes.max(*own);
         }
-        has_later_drain || before != size(self)
+        has_later_order || before != size(self)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -79,5 +83,6 @@ impl Membership {
             && self.added_databases.is_empty()
             && self.removed.is_empty()
             && self.drain_changes.is_empty()
+            && self.rebalance_changes.is_none()
     }
 }

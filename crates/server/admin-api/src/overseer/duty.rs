@@ -142,7 +142,9 @@ impl Duty {
         let upsets_actives = !plan.begin.is_empty() && !fleet.is_evening_actives;
         if plan.is_balanced || upsets_actives || !bad.is_empty() {
             let change = |orders: &mut Orders| {
-                orders.rebalancing &= !(plan.is_balanced && fleet.is_rebalancing);
+                if plan.is_balanced && fleet.is_rebalancing {
+                    orders.set_rebalancing(false);
+                }
                 orders.evening_actives = !plan.is_balanced;
                 for &node in &bad {
                     orders.set_draining(node, true);

@@ -15,10 +15,12 @@ use tokio::time::{sleep, timeout};
 use super::Overseer;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const READ_PATIENCE: Duration = Duration::from_secs(15);
+const MEMBERS_READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node whose disk hangs must still confirm its own drain at once. The others save it too.
+const ORDER_SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Overseer {
     pub fn membership(&self) -> Membership {
@@ -47,7 +49,7 @@ impl Overseer {
         // The data folder may know that another node was added or removed. But its disk may hang.
         if !holder().is_some_and(|it| it == OPERATOR || it == self.0.host.me()) {
             let mut has_read = self.0.has_read_members.subscribe();
-            _ = timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
+            _ = timeout(MEMBERS_READ_TIMEOUT, has_read.wait_for(|it| *it))
                 .await
                 .ok()?;
             // A peer's word of a removal is not saved, so only the host's list has it.
@@ -80,8 +82,20 @@ impl Overseer {
 
     /// `candor dev` finds its nodes in their folders. A disk that hangs is not waited for.
     pub async fn await_saved_removal(&self, node: NodeId) {
-        let mut saved = self.0.saved_removals.subscribe();
-        _ = timeout(SAVE_TIMEOUT, saved.wait_for(|it| it.contains(&node))).await;
+        let mut saved = self.0.saved_membership.subscribe();
+        _ = timeout(
+            SAVE_TIMEOUT,
+            saved.wait_for(|it| it.removed.contains(&node)),
+        )
+        .await;
+    }
+
+    /// Before an order is confirmed, so that the coordinator is not alone in knowing it.
+    pub async fn save(&self, orders: &Orders) {
+        self.learn(&orders.members);
+        let mut saved = self.0.saved_membership.subscribe();
+        let has_all = |saved: &Membership| !saved.clone().merge(&orders.members);
+        _ = timeout(ORDER_SAVE_TIMEOUT, saved.wait_for(has_all)).await;
     }
 
     /// Ends, with the reason, if this node is removed.
@@ -102,8 +116,9 @@ impl Overseer {
     async fn follow_coordinator(&self) {
         let mut orders = self.0.coordinator.seen_orders();
         loop {
-            let members = orders.borrow_and_update().members.clone();
-            self.learn(&members);
+            let mut seen = orders.borrow_and_update().clone();
+            seen.recall(&self.membership());
+            self.learn(&seen.members);
             (orders.changed().await).expect("the coordinator has the sender");
         }
     }
@@ -148,7 +163,7 @@ impl Overseer {
                 }
                 saved = known;
             }
-            self.0.saved_removals.send_replace(saved.removed.clone());
+            self.0.saved_membership.send_replace(saved.clone());
             (changes.changed().await).expect("`self` has the sender");
         }
     }

@@ -13,12 +13,14 @@ use super::records::Record;
 use super::{Coordinator, CoordinatorError};
 use crate::{Levels, Membership};
 
+const COUNTED_REBALANCING_LEVEL: u64 = 4;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Orders {
     /// The nodes that are to have no copy. Change it by [`Orders::set_draining`].
     pub draining: BTreeSet<NodeId>,
-    /// Ends by itself, once copies and actives are even.
+    /// Ends by itself, once copies and actives are even. Change it by [`Orders::set_rebalancing`].
     pub rebalancing: bool,
     /// The same for the actives alone. The planner sets it whenever it moves a copy.
     pub evening_actives: bool,
@@ -40,19 +42,50 @@ impl Orders {
             false => self.draining.remove(&node),
         };
         if is_change {
-            let changes = self.members.drain_changes.entry(node).or_default();
-            *changes = changes.saturating_add(u64::from(changes.is_multiple_of(2) == is_draining));
+            let counts = &mut self.members.drain_changes;
+            counts.insert(node, count_change(counts.get(&node).copied(), is_draining));
         }
         is_change
     }
 
-    /// Puts back what a node knows, and the coordinator has lost.
+    /// A change is counted like that of a drain.
+    pub fn set_rebalancing(&mut self, is_wanted: bool) {
+        if self.rebalancing != is_wanted && self.counts_rebalancing() {
+            let changes = &mut self.members.rebalance_changes;
+            *changes = Some(count_change(*changes, is_wanted));
+        }
+        self.rebalancing = is_wanted;
+    }
+
+    /// A count proves the level, even if a restored coordinator has not got that back yet.
+    fn counts_rebalancing(&self) -> bool {
+        self.levels.cluster >= COUNTED_REBALANCING_LEVEL || self.members.rebalance_changes.is_some()
+    }
+
+    /// Puts back what a node knows, and the coordinator has lost. Orders that an older release
+    /// gave get their counts here, so that the nodes save those too.
     pub fn recall(&mut self, known: &Membership) {
         self.members.merge(known);
+        for &node in &self.draining {
+            self.members.drain_changes.entry(node).or_insert(1);
+        }
+        if self.rebalancing && self.counts_rebalancing() {
+            self.members.rebalance_changes.get_or_insert(1);
+        }
+        if let Some(changes) = self.members.rebalance_changes {
+            self.rebalancing = !changes.is_multiple_of(2);
+        }
         for (node, changes) in self.members.drain_changes.clone() {
             self.set_draining(node, !changes.is_multiple_of(2));
         }
     }
+}
+
+/// The count after an order has begun or ended. One without a count ends at 2, and so outranks
+/// the 1 that [`Orders::recall`] may give it elsewhere.
+fn count_change(changes: Option<u64>, is_begun: bool) -> u64 {
+    let changes = changes.unwrap_or(1);
+    changes.saturating_add(u64::from(changes.is_multiple_of(2) == is_begun))
 }
 
 /// Others take it over once they have seen it stand still, so no clocks are compared.
