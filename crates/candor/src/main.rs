@@ -31,9 +31,10 @@ fn run() -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     process::abort_on_panic();
-    let code = match run() {
+    let code = match run().map_err(anyhow::Error::downcast) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
+        Err(Ok(cli::status::CheckFailed(code))) => ExitCode::from(code),
+        Err(Err(error)) => {
             process::complain(format_args!("candor: {error:#}"));
             let is_damage = error.is::<cli::verify::DamageRemains>()
                 || error.is::<cli::archive::ArchiveDamaged>()

@@ -1,4 +1,4 @@
-//! `candor archive`, and the archive's part of `candor status`.
+//! `candor archive`.
 
 use std::path::PathBuf;
 
@@ -15,7 +15,6 @@ use candor_store::Identity;
 use super::client::Target;
 use super::words::count;
 
-const LAG_WARNING_MS: u64 = 10_000;
 const EXIT_CODES: &str = "Exit codes:
   0  every database's latest state can be restored, perhaps after replacements
   1  the archive could not be read
@@ -161,35 +160,4 @@ fn tell(database: DatabaseId, verification: &Verification) -> bool {
     ));
     (found.damaged.iter()).for_each(|damaged| say(format_args!("  {damaged}")));
     *is_latest_whole
-}
-
-pub fn notes(status: &ClusterStatus) -> Vec<String> {
-    let Some(archive) = &status.archive else {
-        return Vec::new();
-    };
-    let lag_ms = archive.databases.iter().map(|it| it.status.lag_ms).max();
-    let seconds = |ms: u64| ms as f64 / 1000.0;
-    let mut notes = Vec::from_iter(lag_ms.map(|it| {
-        format!(
-            "The archive at {} is {:.1} s behind.",
-            archive.url,
-            seconds(it)
-        )
-    }));
-    for id in status.databases.iter().map(|database| database.id) {
-        let archived = archive.databases.iter().find(|it| it.id == id);
-        let trouble = match archived.map(|it| &it.status) {
-            None => "no copy uploads it".to_owned(),
-            Some(it) => match &it.problem {
-                Some(problem) => problem.clone(),
-                None if !it.is_restorable => "a page set must be finished first".to_owned(),
-                None if it.lag_ms > LAG_WARNING_MS => format!("{} to go", ByteSize(it.lag_bytes)),
-                None => continue,
-            },
-        };
-        notes.push(format!(
-            "Database {id} is NOT UP TO DATE IN THE ARCHIVE: {trouble}."
-        ));
-    }
-    notes
 }

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 
 use super::client::Client;
-use super::words::{count, name_nodes};
+use super::words::name_nodes;
 
 const FORCED_AT_ONCE: usize = 16;
 
@@ -204,35 +204,4 @@ fn render(report: &ForceReport) -> String {
         lines.push(super::doubt::ADVICE.to_owned());
     }
     lines.join("\n") + "\n"
-}
-
-/// For `candor status`.
-pub fn notes(status: &ClusterStatus) -> Vec<String> {
-    let mut notes = Vec::new();
-    let waiting = waiting(status).count() as u64;
-    if waiting > 0 && status.coordinator_reachable {
-        notes.push(format!(
-            "If what is missing is gone for good, `candor database force-activate --all` shows \
-             what {} would give up to go on.",
-            count(waiting, "database")
-        ));
-    }
-    for database in &status.databases {
-        for copy in &database.copies {
-            let place = format!("ALARM: database {}, on node {}", database.id, copy.node);
-            if copy.diverged {
-                notes.push(format!(
-                    "{place}: the copy holds changes that the database does not. It is set aside \
-                     once it has no page that the active lacks, and the third copy agrees."
-                ));
-            }
-            notes.extend(copy.set_aside.iter().map(|path| {
-                format!(
-                    "{place}: {path} may hold mail that the database gave up. See `candor \
-                     incidents` and `candor database put-back`, then move it elsewhere."
-                )
-            }));
-        }
-    }
-    notes
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use bytesize::ByteSize;
+use candor_admin_api::overview::describe_disk;
 use candor_admin_api::status::{ClusterStatus, CopyState};
-use candor_host::{DiskNumber, DiskReport, DiskState};
+use candor_host::{DiskNumber, DiskState};
 use candor_process::say;
 use candor_replica::NodeId;
 use reqwest::Method;
@@ -98,7 +98,7 @@ fn progress(status: &ClusterStatus, node: NodeId, disk: DiskNumber) -> (String, 
     };
     let copies = status.databases.iter().flat_map(|it| &it.copies);
     let unwell = copies.filter(|it| it.node == node && it.state != CopyState::Healthy);
-    let (line, unwell) = (describe(node, disk), unwell.count() as u64);
+    let (line, unwell) = (describe_disk(node, disk), unwell.count() as u64);
     match unwell {
         0 => (
             line,
@@ -120,7 +120,7 @@ async fn list(client: &Client) -> anyhow::Result<()> {
         match (node.up, node.disks.as_slice()) {
             (false, _) => say(format_args!("Node {} is down.", node.id)),
             (true, []) => say(only_disk(node.id)),
-            (true, disks) => disks.iter().for_each(|it| say(describe(node.id, it))),
+            (true, disks) => disks.iter().for_each(|it| say(describe_disk(node.id, it))),
         }
     }
     Ok(())
@@ -128,34 +128,4 @@ async fn list(client: &Client) -> anyhow::Result<()> {
 
 fn only_disk(node: NodeId) -> String {
     format!("Node {node} has one disk, its data_dir.")
-}
-
-/// Also for `candor status`.
-pub fn describe(node: NodeId, disk: &DiskReport) -> String {
-    let state = match disk.state {
-        DiskState::InUse => "in use",
-        DiskState::Filling => "filling",
-        DiskState::Retiring => "retiring",
-        DiskState::Retired => "retired",
-    };
-    let held = count(disk.databases.len() as u64, "database");
-    let mut line = format!("Node {node}, disk {}: {state}, with {held}", disk.disk);
-    match (&disk.fault, disk.space) {
-        _ if disk.state == DiskState::Retired => {}
-        (Some(fault), _) => line += &format!(". ALARM: {fault}"),
-        (None, Some(it)) => {
-            line += &format!(
-                ", {} of {} free",
-                ByteSize(it.free_bytes),
-                ByteSize(it.total_bytes)
-            );
-        }
-        (None, None) => {}
-    }
-    line.extend(
-        disk.waits_for
-            .iter()
-            .map(|it| format!(". It waits for {it}")),
-    );
-    line + "."
 }

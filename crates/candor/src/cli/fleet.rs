@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use candor_admin_api::fleet::{FleetStatus, NodeLoad, StopVerdict};
-use candor_disk::DatabaseId;
+use candor_admin_api::overview::{describe_move, tell_of_old_copies};
 use candor_process::{complain, say};
 use candor_replica::NodeId;
 use reqwest::Method;
@@ -54,25 +54,6 @@ fn old_copies(node: &NodeLoad) -> Option<String> {
     tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
 }
 
-pub fn tell_of_old_copies(
-    node: NodeId,
-    databases: &[DatabaseId],
-    is_drained_unseen: bool,
-) -> Option<String> {
-    let names = Vec::from_iter(databases.iter().map(ToString::to_string)).join(", ");
-    match databases {
-        [] if is_drained_unseen => Some(format!(
-            "Node {node} is down, and may have old copies that are the last source of a page. \
-             Keep its disk until `candor node remove {node}` succeeds."
-        )),
-        [] => None,
-        _ => Some(format!(
-            "Node {node} keeps old copies (of database {names}), each until two others have read \
-             all their pages right. Keep its disk until then."
-        )),
-    }
-}
-
 fn row(node: &NodeLoad) -> [String; 6] {
     let up = if node.up { "up" } else { "DOWN" };
     let draining = match (node.draining, node.copies + node.old_copies.len()) {
@@ -100,7 +81,7 @@ fn progress(fleet: &FleetStatus, node: Option<NodeId>) -> String {
     }
     text += ".";
     for it in moves() {
-        text += &format!("\n  {}", super::moves::describe(it.database, &it.status));
+        text += &format!("\n  {}", describe_move(it.database, &it.status));
     }
     let mut blocked = BTreeMap::<_, u64>::new();
     for it in fleet.blocked.iter().filter(|it| concerns(it.node)) {

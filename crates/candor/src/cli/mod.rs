@@ -8,7 +8,6 @@ mod consent;
 mod coordinator;
 mod database;
 mod disk_orders;
-mod disks;
 mod doctor;
 mod doubt;
 mod fault;
@@ -93,14 +92,8 @@ enum Command {
         #[command(subcommand)]
         command: Option<node::Command>,
     },
-    /// Show how every node, database and copy is
-    Status {
-        /// Print the admin API's answer instead of a table
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        target: Target,
-    },
+    /// Say whether mail flows and is safe, and show what is wrong
+    Status(status::Options),
     /// Show each node's rack and load, and the copies that are moving
     Fleet {
         /// Print the admin API's answer instead of a table
@@ -245,7 +238,7 @@ impl Command {
             Self::Node { config, .. } => doctor::check_config(&config.unwrap_or_default()),
             Self::Doctor(options) => doctor::run(options).await,
             Self::Completions { shell } => print_completions(shell),
-            Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::Status(options) => status::run(options).await,
             Self::Disk { command, target } => command.run(&target.client()?).await,
             Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
             Self::Upgrade { command, target } => upgrade::run(&target.client()?, command).await,

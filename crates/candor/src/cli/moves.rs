@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use candor_admin_api::moves::MoveCopy;
-use candor_admin_api::status::{ClusterStatus, DatabaseStatus, MoveStatus};
-use candor_disk::DatabaseId;
+use candor_admin_api::overview::describe_move;
+use candor_admin_api::status::ClusterStatus;
 use candor_process::say;
 use candor_replica::NodeId;
 use reqwest::Method;
@@ -65,29 +65,11 @@ impl Arguments {
             let is_ours =
                 (database.moving.as_ref()).is_some_and(|it| (it.from, it.to) == (from, to));
             ensure!(is_ours, "the move was cancelled. The old copy stays");
-            let progress = note(database);
+            let progress = (database.moving.as_ref()).map(|it| describe_move(database.id, it));
             if progress != told {
                 progress.iter().for_each(say);
                 told = progress;
             }
         }
     }
-}
-
-/// Also for `candor status`.
-pub fn note(database: &DatabaseStatus) -> Option<String> {
-    Some(describe(database.id, database.moving.as_ref()?))
-}
-
-pub fn describe(database: DatabaseId, moving: &MoveStatus) -> String {
-    let problem = (moving.problem.as_ref()).map(|it| format!(" It waits: {it}."));
-    format!(
-        "Database {database} is moving from node {} to node {}: {}, {} of {} pages.{}",
-        moving.from,
-        moving.to,
-        moving.stage,
-        moving.pages_done,
-        moving.pages,
-        problem.unwrap_or_default()
-    )
 }

@@ -1,28 +1,14 @@
 //! What `candor status` says of lost pages, and `candor database give-up-accounts`.
 
 use anyhow::ensure;
+use candor_admin_api::overview::{NodeRow, NodeState};
 use candor_admin_api::quarantine::{Consent, Page, Quarantine};
-use candor_admin_api::status::{ClusterStatus, DatabaseStatus};
 use candor_process::say;
 
 use super::client::Client;
 use super::words::name_nodes;
 
 const MAX_SHOWN: usize = 10;
-
-pub async fn tell(client: &Client, status: &ClusterStatus) -> anyhow::Result<()> {
-    let has_lost_pages = |database: &DatabaseStatus| {
-        database.quarantined_mailboxes > 0
-            || database.copies.iter().any(|copy| copy.pages_pending > 0)
-    };
-    if status.databases.iter().any(has_lost_pages) {
-        let quarantine: Quarantine = client.read(&["quarantine"], &()).await?;
-        if quarantine.page_count > 0 {
-            say(render(&quarantine, status));
-        }
-    }
-    Ok(())
-}
 
 pub async fn give_up_accounts(
     client: &Client,
@@ -48,13 +34,13 @@ pub async fn give_up_accounts(
     Ok(())
 }
 
-fn render(quarantine: &Quarantine, status: &ClusterStatus) -> String {
+pub fn render(quarantine: &Quarantine, nodes: &[NodeRow]) -> String {
     let rest = |count: u64| {
         let rest = count.saturating_sub(MAX_SHOWN as u64);
         (rest > 0).then(|| format!("  and {rest} more: see GET /v1/quarantine"))
     };
     let (pages, mailboxes) = (quarantine.page_count, quarantine.mailbox_count);
-    let mut lines = vec![format!("\nPages that cannot be repaired just now: {pages}")];
+    let mut lines = vec![format!("Pages that cannot be repaired just now: {pages}")];
     let shown = quarantine.pages.iter().take(MAX_SHOWN);
     lines.extend(shown.map(|it| {
         format!(
@@ -80,7 +66,7 @@ fn render(quarantine: &Quarantine, status: &ClusterStatus) -> String {
          has the pages."
             .into(),
     );
-    let down = status.nodes.iter().filter(|node| !node.up);
+    let down = nodes.iter().filter(|node| node.state == NodeState::Down);
     lines.push(match &down.map(|node| node.id).collect::<Vec<_>>()[..] {
         [] => "Every node has been asked. Check their disks, and keep any older disk or snapshot \
                of these databases: it may hold the pages."

@@ -1,94 +1,223 @@
 //! `candor status`.
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
-use candor_admin_api::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus, NodeStatus};
-use candor_process::say;
+use candor_admin_api::doubt::AccountsInDoubt;
+use candor_admin_api::overview::{
+    CoordinatorState, NodeRow, NodeState, Overview, Severity, Supplement, Verdict,
+};
+use candor_admin_api::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus};
+use candor_process::{complain, say};
+use reqwest::StatusCode;
 
-use super::client::Client;
-use super::disks;
-use super::words::{name_nodes, table};
+use super::client::{Client, Rejection, Target};
+use super::words::{count, name_nodes, table};
 
-pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
-    let answer: serde_json::Value = client.read(&["status"], &()).await?;
-    match json {
-        true => say(format_args!("{answer:#}")),
-        false => {
-            let status = serde_json::from_value(answer)?;
-            say(render(&status));
-            super::quarantine::tell(client, &status).await?;
-            super::doubt::tell(client, &status).await?;
+/// Beyond these, a screen has room only for counts.
+const MAX_NODES_NAMED: usize = 12;
+const PROBLEMS_SHOWN_OF_A_KIND: usize = 8;
+const NOTES_SHOWN_OF_A_KIND: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Print the admin API's whole status, as JSON
+    #[arg(long)]
+    json: bool,
+    /// List every database, and up to 50 problems of each kind
+    #[arg(long, conflicts_with = "json")]
+    all: bool,
+    /// Exit with 0 if all is well, 1 if something needs attention, and 2 if mail waits, is in danger, or no node answers
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// The exit code of `--check`. The reason has been printed.
+#[derive(Debug, thiserror::Error)]
+#[error("the check failed")]
+pub struct CheckFailed(pub u8);
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let code = match show(&options).await {
+        shown if !options.check => return shown.map(drop),
+        Ok(None | Some(Verdict::Ok)) => return Ok(()),
+        Ok(Some(Verdict::Attention)) => 1,
+        Ok(Some(Verdict::Critical)) => 2,
+        Err(error) => {
+            say("CRITICAL: The cluster could not be asked.");
+            complain(format_args!("candor: {error:#}"));
+            2
+        }
+    };
+    Err(CheckFailed(code).into())
+}
+
+/// Gives no verdict if none is needed.
+async fn show(options: &Options) -> anyhow::Result<Option<Verdict>> {
+    let client = options.target.client()?;
+    if options.json {
+        let answer: serde_json::Value = client.read(&["status"], &()).await?;
+        say(format_args!("{answer:#}"));
+        if !options.check {
+            return Ok(None);
         }
     }
-    Ok(())
-}
-
-pub fn render(status: &ClusterStatus) -> String {
-    let nodes: Vec<_> = (status.nodes.iter())
-        .map(|node| match (node.up, &node.suspected) {
-            (_, Some(_)) => format!("{} SUSPECTED", node.id),
-            (true, None) if node.draining => format!("{} draining", node.id),
-            (true, None) => format!("{} up", node.id),
-            (false, None) => format!("{} DOWN", node.id),
-        })
-        .collect();
-    let coordinator = match status.coordinator_reachable {
-        true if status.coordinator_problem.is_some() => "READ-ONLY",
-        true => "up",
-        false => "DOWN (online databases carry on, but nothing can fail over)",
-    };
-    let header = [
-        "DATABASE",
-        "STATE",
-        "EPOCH",
-        "ACTIVE",
-        "COPIES",
-        "BAD PAGES",
-        "REPAIRED",
-    ];
-    let mut text = format!(
-        "Nodes: {} (as node {} sees them)\nCoordinator: {coordinator}\n",
-        nodes.join(", "),
-        status.answered_by
-    );
-    text += &super::upgrade::versions(&status.nodes);
-    text += &format!("\n{}", table(header, status.databases.iter().map(row)));
-    let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
-    notes.extend(super::database::notes(status));
-    notes.extend(status.nodes.iter().filter_map(suspicion));
-    notes.extend(status.nodes.iter().filter_map(|it| old_copies(status, it)));
-    notes.extend(status.nodes.iter().filter_map(no_vote));
-    notes.extend(disks::notes(status));
-    notes.extend(super::archive::notes(status));
-    let problems = status
-        .coordinator_problem
-        .iter()
-        .chain(&status.coordinator_warnings);
-    notes.extend(problems.map(|problem| format!("Warning: {problem}")));
-    if !notes.is_empty() {
-        text += &format!("\n\n{}", notes.join("\n"));
+    let mut overview = read_overview(&client).await?;
+    if options.all {
+        let status: ClusterStatus = client.read(&["status"], &()).await?;
+        overview.worst_databases = status.databases;
     }
-    text
+    if !options.json {
+        say(render(&overview, options.all));
+    }
+    Ok(Some(overview.verdict))
 }
 
-fn old_copies(status: &ClusterStatus, node: &NodeStatus) -> Option<String> {
-    let is_drained_unseen = status.may_hide_old_copies(node);
-    super::fleet::tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
+async fn read_overview(client: &Client) -> anyhow::Result<Overview> {
+    let is_unknown = |it: &Rejection| it.code == StatusCode::NOT_FOUND;
+    match client.read(&["overview"], &()).await {
+        // During an upgrade, the node that answers may be of a release without the overview.
+        Err(error) if error.downcast_ref().is_some_and(is_unknown) => {
+            let (status, quarantine, doubt) = tokio::try_join!(
+                client.read(&["status"], &()),
+                client.read(&["quarantine"], &()),
+                client.read::<AccountsInDoubt>(&["accounts-in-doubt"], &()),
+            )?;
+            let supplement = Supplement {
+                quarantine,
+                accounts_in_doubt: doubt.databases,
+                ..Supplement::default()
+            };
+            Ok(Overview::new(status, supplement))
+        }
+        answer => answer,
+    }
 }
 
-fn no_vote(node: &NodeStatus) -> Option<String> {
-    let (id, why) = (node.id, node.no_vote.as_ref()?);
-    Some(format!("Node {id} has no vote in failovers: {why}."))
+pub fn render(overview: &Overview, shows_all: bool) -> String {
+    let verdict = match overview.verdict {
+        Verdict::Ok => "OK",
+        Verdict::Attention => "ATTENTION",
+        Verdict::Critical => "CRITICAL",
+    };
+    let coordinator = match overview.coordinator {
+        CoordinatorState::Up => "up",
+        CoordinatorState::ReadOnly => "READ-ONLY",
+        CoordinatorState::Down => "DOWN",
+    };
+    let databases = &overview.databases;
+    let head = [
+        format!("{verdict}: {}", overview.headline),
+        format!(
+            "Nodes: {} (as node {} sees them)",
+            node_states(&overview.nodes),
+            overview.answered_by
+        ),
+        format!(
+            "Databases: {} of {} online, {} with every copy healthy",
+            databases.online, databases.total, databases.healthy
+        ),
+        format!("Coordinator: {coordinator}"),
+        versions(overview),
+    ];
+    let mut parts = vec![head.join("\n"), problems(overview, shows_all).join("\n")];
+    if !overview.worst_databases.is_empty() {
+        let header = [
+            "DATABASE",
+            "STATE",
+            "EPOCH",
+            "ACTIVE",
+            "COPIES",
+            "BAD PAGES",
+            "REPAIRED",
+        ];
+        let mut text = table(header, overview.worst_databases.iter().map(row));
+        let unwell = databases.total - databases.healthy;
+        if let rest @ 1.. = unwell.saturating_sub(overview.worst_databases.len()) {
+            text += &format!("\nand {rest} more: see --all");
+        }
+        parts.push(text);
+    }
+    if overview.quarantine.page_count > 0 {
+        parts.push(super::quarantine::render(
+            &overview.quarantine,
+            &overview.nodes,
+        ));
+    }
+    parts.retain(|it| !it.is_empty());
+    parts.join("\n\n")
 }
 
-fn suspicion(node: &NodeStatus) -> Option<String> {
-    let suspicion = node.suspected.as_ref()?;
-    Some(format!(
-        "Node {} is suspected by {}: {}.\n  Its databases are served from other nodes where \
-         possible, and return once it has been well for a while.",
-        node.id,
-        name_nodes(&suspicion.by),
-        suspicion.reason
-    ))
+fn node_states(nodes: &[NodeRow]) -> String {
+    let word = |state| match state {
+        NodeState::Up => "up",
+        NodeState::Draining => "draining",
+        NodeState::Suspected => "SUSPECTED",
+        NodeState::Down => "DOWN",
+    };
+    if nodes.len() <= MAX_NODES_NAMED {
+        return Vec::from_iter(
+            nodes
+                .iter()
+                .map(|it| format!("{} {}", it.id, word(it.state))),
+        )
+        .join(", ");
+    }
+    let mut counts = BTreeMap::<_, u64>::new();
+    (nodes.iter()).for_each(|it| *counts.entry(it.state).or_default() += 1);
+    let phrase = |(state, number)| format!("{} {}", count(number, "node"), word(state));
+    Vec::from_iter(counts.into_iter().map(phrase)).join(", ")
+}
+
+fn versions(overview: &Overview) -> String {
+    let mut by_version = BTreeMap::<_, Vec<_>>::new();
+    for node in &overview.nodes {
+        if let Some(version) = &node.version {
+            by_version.entry(version).or_default().push(node.id);
+        }
+    }
+    let versions = by_version.iter().map(|(version, nodes)| match nodes.len() {
+        _ if by_version.len() == 1 => version.to_string(),
+        ..=MAX_NODES_NAMED => format!("{version} on {}", name_nodes(nodes)),
+        many => format!("{version} on {many} nodes"),
+    });
+    let hint = match overview.upgrade.under_way {
+        true => ". An upgrade is under way: see `candor upgrade`",
+        false => "",
+    };
+    format!("Version: {}{hint}", Vec::from_iter(versions).join("; "))
+}
+
+/// All that concerns one disk stands under its name, at the place of its worst problem.
+fn problems(overview: &Overview, shows_all: bool) -> Vec<String> {
+    let (mut entries, mut disks, mut shown) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for problem in &overview.problems {
+        let limit = match problem.severity {
+            _ if shows_all => usize::MAX,
+            Severity::Note if overview.nodes.len() > MAX_NODES_NAMED => NOTES_SHOWN_OF_A_KIND,
+            _ => PROBLEMS_SHOWN_OF_A_KIND,
+        };
+        let of_its_kind = shown.entry(problem.kind).or_insert(0);
+        if *of_its_kind >= limit {
+            continue;
+        }
+        *of_its_kind += 1;
+        let Some((name, sentence)) = problem.disk.and(problem.text.split_once(": ")) else {
+            entries.push(problem.text.clone());
+            continue;
+        };
+        let place = *disks.entry(name).or_insert_with(|| {
+            entries.push(format!("{name}:"));
+            entries.len() - 1
+        });
+        entries[place] += &format!("\n  {sentence}");
+    }
+    if let rest @ 1.. = overview.problem_count - shown.values().sum::<usize>() {
+        entries.push(format!("and {rest} more of these kinds: see --all"));
+    }
+    entries
 }
 
 fn row(database: &DatabaseStatus) -> [String; 7] {
@@ -119,21 +248,4 @@ fn describe(copy: &CopySummary) -> String {
         _ => String::new(),
     };
     format!("{} {}{detail}", copy.node, copy.state)
-}
-
-fn notes(database: &DatabaseStatus) -> impl Iterator<Item = String> {
-    let id = database.id;
-    let waits = (database.reason.iter()).map(move |reason| match &database.waiting_for[..] {
-        [] => format!("Database {id} waits: {reason}."),
-        nodes => format!("Database {id} waits for {}: {reason}.", name_nodes(nodes)),
-    });
-    let shortage = (database.short_of_room.iter())
-        .map(move |shortage| format!("Database {id} is SHORT OF ROOM, so {shortage}."));
-    waits
-        .chain(shortage)
-        .chain(super::moves::note(database))
-        .chain(database.copies.iter().filter_map(move |copy| {
-            let (node, problem) = (copy.node, copy.problem.as_ref()?);
-            Some(format!("Database {id}, on node {node}: {problem}"))
-        }))
 }

@@ -1,6 +1,4 @@
-//! `candor upgrade`, and what `candor status` says of versions.
-
-use std::collections::BTreeMap;
+//! `candor upgrade`.
 
 use anyhow::ensure;
 use candor_admin_api::status::NodeStatus;
@@ -8,7 +6,7 @@ use candor_admin_api::upgrade::Upgrade;
 use candor_process::say;
 
 use super::client::Client;
-use super::words::{count, name_nodes, table};
+use super::words::{count, table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -93,26 +91,4 @@ fn next_step(upgrade: &Upgrade) -> String {
             )
         }
     }
-}
-
-/// One line of the status.
-pub fn versions(nodes: &[NodeStatus]) -> String {
-    let mut by_version = BTreeMap::<_, Vec<_>>::new();
-    for node in nodes {
-        if let Some(version) = &node.version {
-            by_version.entry(version).or_default().push(node.id);
-        }
-    }
-    let versions = by_version
-        .iter()
-        .map(|(version, nodes)| match by_version.len() {
-            1 => version.to_string(),
-            _ => format!("{version} on {}", name_nodes(nodes)),
-        });
-    let is_ahead = |node: &NodeStatus| node.level.is_some() && node.build_level > node.level;
-    let hint = match nodes.iter().any(is_ahead) {
-        true => ". An upgrade is under way: see `candor upgrade`",
-        false => "",
-    };
-    format!("Version: {}{hint}\n", Vec::from_iter(versions).join("; "))
 }

@@ -1,6 +1,6 @@
 //! Tables and phrases that the commands share.
 
-use candor_replica::NodeId;
+pub use candor_admin_api::words::{count, name_nodes};
 use comfy_table::Table;
 
 pub fn table<const N: usize>(
@@ -16,15 +16,4 @@ pub fn table<const N: usize>(
     // The table's invisible left border is of no use.
     let lines: Vec<_> = table.lines().map(|line| line.trim().to_owned()).collect();
     lines.join("\n")
-}
-
-pub fn name_nodes(nodes: &[NodeId]) -> String {
-    let names: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
-    names.join(", ")
-}
-
-/// For a noun whose plural ends in "s".
-pub fn count(number: u64, noun: &str) -> String {
-    let ending = if number == 1 { "" } else { "s" };
-    format!("{} {noun}{ending}", indicatif::HumanCount(number))
 }

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use candor_admin_api::overview::Overview;
 use candor_admin_api::status::{ClusterStatus, CopySummary, DatabaseStatus};
 use candor_admin_api::test_users::TestUsers;
 use candor_cluster::{BuiltInCoordinator, Coordinator};
@@ -218,8 +219,10 @@ async fn await_health(client: &Client) {
             return;
         }
         if explained.elapsed() > EXPLAIN_EVERY {
-            let why =
-                status.map_or_else(|error| format!("{error:#}"), |it| cli::status::render(&it));
+            let why = match status {
+                Ok(it) => cli::status::render(&Overview::new(it, Default::default()), false),
+                Err(error) => format!("{error:#}"),
+            };
             complain(format_args!("Still starting.\n{why}\n"));
             explained = Instant::now();
         }

@@ -45,8 +45,15 @@ pub struct Archived {
 }
 
 pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
+    status_within(host, Duration::MAX).await
+}
+
+pub(super) async fn status_within(host: &Host, limit: Duration) -> Option<ArchiveStatus> {
     let url = host.archive()?.0.bucket().url();
-    let ask = async |&node: &NodeId| (node, host.archive_status(node).await);
+    let ask = async |&node: &NodeId| {
+        let told = tokio::time::timeout(limit, host.archive_status(node)).await;
+        (node, told.unwrap_or_default())
+    };
     let mut databases = BTreeMap::new();
     for (uploader, told) in join_all(host.nodes().iter().map(ask)).await {
         for (id, status) in told {

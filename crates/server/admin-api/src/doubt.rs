@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use candor_disk::DatabaseId;
+use candor_host::Host;
 use candor_mail::{Change, Operation, Query, Refusal};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use super::{ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
+    \"try again\". Create the missing accounts, then run `candor database confirm-accounts --all`.";
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct AccountsInDoubt {
     pub databases: Vec<DatabaseId>,
@@ -23,19 +27,28 @@ pub struct AccountsInDoubt {
 }
 
 pub(super) async fn list(State(admin): Shared) -> Json<AccountsInDoubt> {
-    let (host, mut found) = (admin.host(), AccountsInDoubt::default());
+    let all = admin.host().layout().database_ids().collect();
+    Json(ask(admin.host(), all, ANSWER_TIMEOUT).await)
+}
+
+pub(super) async fn ask(
+    host: &Host,
+    databases: Vec<DatabaseId>,
+    limit: Duration,
+) -> AccountsInDoubt {
+    let mut found = AccountsInDoubt::default();
     let ask = async |id| {
         let asking = host.ask_database(id, Operation::Query(Query::AccountsConfirmed));
-        (id, timeout(ANSWER_TIMEOUT, asking).await)
+        (id, timeout(limit, asking).await)
     };
-    for (id, answer) in join_all(host.layout().database_ids().map(ask)).await {
+    for (id, answer) in join_all(databases.into_iter().map(ask)).await {
         match answer {
             Ok(Ok(_)) => {}
             Ok(Err(Refusal::AccountsInDoubt)) => found.databases.push(id),
             _ => found.unknown.push(id),
         }
     }
-    Json(found)
+    found
 }
 
 pub(super) async fn confirm(

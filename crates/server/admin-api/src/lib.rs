@@ -21,8 +21,10 @@ pub mod moves;
 pub mod nodes;
 pub mod old_copies;
 pub mod overseer;
+pub mod overview;
 pub mod quarantine;
 mod repair;
+mod shared_answer;
 pub mod status;
 mod status_parts;
 pub mod switchover;
@@ -31,15 +33,16 @@ pub mod transfer;
 pub mod upgrade;
 pub mod user_restore;
 pub mod users;
+pub mod words;
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post, put};
-use axum::{Json, Router};
 use candor_cluster::Coordinator;
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -76,7 +79,6 @@ impl Admin {
         let admin = Arc::new(self);
         let ensure = put(test_users::ensure).layer(DefaultBodyLimit::max(test_users::MAX_BYTES));
         Router::new()
-            .route("/v1/status", get(cluster_status))
             .route("/v1/archive/begin", post(archive::begin))
             .route("/v1/archive/claim", post(archive::claim))
             .route("/v1/archive/resume", post(archive::resume))
@@ -152,9 +154,12 @@ impl Admin {
     }
 
     async fn status(&self) -> ClusterStatus {
+        self.conclude(&Survey::take(self.host(), &self.host().nodes()).await)
+    }
+
+    fn conclude(&self, survey: &Survey) -> ClusterStatus {
         let (host, layout) = (self.host(), self.host().layout());
         let nodes = host.nodes();
-        let survey = Survey::take(host, &nodes).await;
         let databases = layout
             .database_ids()
             .map(|id| survey.describe_service(host, id));
@@ -201,9 +206,4 @@ async fn authorize(
         }
         _ => Err(ApiError::BadToken),
     }
-}
-
-async fn cluster_status(State(admin): Shared) -> Json<ClusterStatus> {
-    let (status, archive) = tokio::join!(admin.status(), archive::status(admin.host()));
-    Json(ClusterStatus { archive, ..status })
 }

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
+use candor_host::Host;
 use candor_mail::{Address, Answer, Change, LostPage, Operation, Owner, Refusal};
 use candor_mail::{QuarantineReport, QuarantinedMailbox};
 use candor_store::PageId;
@@ -51,15 +52,8 @@ pub struct Page {
 }
 
 pub async fn show(State(admin): Shared) -> Json<Quarantine> {
-    let layout = admin.host().layout();
     let survey = Survey::take(admin.host(), &admin.host().nodes()).await;
-    let mut quarantine = Quarantine::default();
-    for database in layout.database_ids() {
-        if let Some(report) = survey.quarantine(database) {
-            quarantine.add(database, report);
-        }
-    }
-    Json(quarantine)
+    Json(Quarantine::of(&survey, admin.host()))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +116,16 @@ pub async fn once_sources_answer<Asking: Future<Output = Result<Answer, Refusal>
 }
 
 impl Quarantine {
+    pub(crate) fn of(survey: &Survey, host: &Host) -> Self {
+        let mut quarantine = Self::default();
+        for database in host.layout().database_ids() {
+            if let Some(report) = survey.quarantine(database) {
+                quarantine.add(database, report);
+            }
+        }
+        quarantine
+    }
+
     fn add(&mut self, database: DatabaseId, report: &QuarantineReport) {
         self.mailbox_count += report.mailbox_count;
         self.page_count += report.page_count;

@@ -1,21 +1,18 @@
-//! Parts of the status that stay cheap in a large fleet.
+//! The routes of the status: whole, in parts, and as an overview.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
-use tokio::sync::Mutex;
 
+use crate::shared_answer::SharedAnswer;
 use crate::status::{ClusterStatus, DatabaseState, DatabaseStatus, NodeStatus, Survey};
-use crate::{Admin, ApiError, Shared};
+use crate::{Admin, ApiError, Shared, archive};
 
-const SUMMARY_LIFETIME: Duration = Duration::from_secs(2);
-
-type LastSummary = Arc<Mutex<Option<(Instant, Box<RawValue>)>>>;
+type Latest = Extension<Arc<SharedAnswer>>;
 
 /// Counts, and the status without the nodes and databases that are well.
 #[derive(Serialize)]
@@ -29,11 +26,11 @@ struct Summary {
 }
 
 pub(super) fn routes() -> Router<Arc<Admin>> {
+    let latest = Latest::default;
     Router::new()
-        .route(
-            "/v1/status/summary",
-            get(summary).layer(Extension(LastSummary::default())),
-        )
+        .route("/v1/overview", get(overview).layer(latest()))
+        .route("/v1/status", get(whole).layer(latest()))
+        .route("/v1/status/summary", get(summary).layer(latest()))
         .route("/v1/databases/{id}/status", get(database))
 }
 
@@ -50,18 +47,25 @@ async fn database(
     ))
 }
 
-/// However many ask, they share one survey.
-async fn summary(
-    State(admin): Shared,
-    Extension(last): Extension<LastSummary>,
-) -> Json<Box<RawValue>> {
-    let mut last = last.lock().await;
-    if let Some((_, body)) = last.as_ref().filter(|it| it.0.elapsed() < SUMMARY_LIFETIME) {
-        return Json(body.clone());
-    }
-    let body = to_raw_value(&summarize(admin.status().await)).expect("it is plain data");
-    *last = Some((Instant::now(), body.clone()));
-    Json(body)
+async fn overview(State(admin): Shared, latest: Latest) -> Response {
+    let nodes = admin.host().nodes().len();
+    let make = async move { admin.overview().await };
+    latest.json(nodes, make).await
+}
+
+async fn whole(State(admin): Shared, latest: Latest) -> Response {
+    let nodes = admin.host().nodes().len();
+    let make = async move {
+        let (status, archive) = tokio::join!(admin.status(), archive::status(admin.host()));
+        ClusterStatus { archive, ..status }
+    };
+    latest.json(nodes, make).await
+}
+
+async fn summary(State(admin): Shared, latest: Latest) -> Response {
+    let nodes = admin.host().nodes().len();
+    let make = async move { summarize(admin.status().await) };
+    latest.json(nodes, make).await
 }
 
 fn summarize(status: ClusterStatus) -> Summary {

@@ -51,7 +51,8 @@ pub use reach::Reach;
 pub use restoring::{RestoreSource, await_next_lift_step};
 pub use router::Caller;
 pub use volume::{
-    AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, IdentifyDisk, MAX_DISKS,
+    AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, FIRST_DISK,
+    IdentifyDisk, MAX_DISKS,
 };
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;

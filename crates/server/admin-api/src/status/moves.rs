@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Survey;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MoveStatus {
     pub from: NodeId,
     pub to: NodeId,
@@ -49,7 +49,7 @@ impl Survey {
             pages_done: 0,
             problem: None,
         };
-        let problem = match self.0.get(&to).map(|report| report.copies.get(&id)) {
+        let problem = match self.report(to).map(|report| report.copies.get(&id)) {
             None => Some(format!("node {to} does not answer")),
             Some(None) => Some(format!("node {to} has not started its copy yet")),
             Some(Some(CopyReport::Closed(why))) => Some(format!("on node {to}: {why}")),

@@ -3,7 +3,7 @@
 //! The copies are believed, not the coordinator: its record may name an active that has just died,
 //! and it may be down while mail flows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -12,6 +12,7 @@ use candor_mail::QuarantineReport;
 use candor_replica::{Assignment, CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName, Room};
 use candor_store::Epoch;
 use futures_util::future::join_all;
+use tokio::time::timeout;
 
 use super::{CopyState, CopySummary, DatabaseState, DatabaseStatus, NodeStatus};
 
@@ -22,15 +23,34 @@ const UNSETTLED: &str = "it serves no account until it is sure of its slots. If 
                          restored, every other database must answer for that";
 
 /// The reports of the nodes that answered.
-pub struct Survey(pub(super) BTreeMap<NodeId, NodeReport>);
+pub struct Survey {
+    reports: BTreeMap<NodeId, NodeReport>,
+    /// The nodes that report a copy of each database.
+    holders: HashMap<DatabaseId, Vec<NodeId>>,
+}
 
 type Leader<'a> = (NodeId, &'a CopyStatus);
 
 impl Survey {
     pub async fn take(host: &Host, nodes: &[NodeId]) -> Self {
-        let ask = async |&node: &NodeId| Some((node, host.report(node).await?));
+        Self::take_within(host, nodes, Duration::MAX).await
+    }
+
+    pub async fn take_within(host: &Host, nodes: &[NodeId], limit: Duration) -> Self {
+        let ask =
+            async |&node: &NodeId| Some((node, timeout(limit, host.report(node)).await.ok()??));
         let reports = join_all(nodes.iter().map(ask)).await;
-        Self(reports.into_iter().flatten().collect())
+        Self::new(reports.into_iter().flatten().collect())
+    }
+
+    pub(crate) fn new(reports: BTreeMap<NodeId, NodeReport>) -> Self {
+        let mut holders = HashMap::<_, Vec<_>>::new();
+        for (&node, report) in &reports {
+            for &database in report.copies.keys() {
+                holders.entry(database).or_default().push(node);
+            }
+        }
+        Self { reports, holders }
     }
 
     pub async fn of_database(host: &Host, database: DatabaseId) -> Self {
@@ -38,9 +58,9 @@ impl Survey {
     }
 
     pub fn node(&self, id: NodeId, suspect: Option<Suspect>) -> NodeStatus {
-        let up = self.0.contains_key(&id);
-        let disk = self.0.get(&id).and_then(|report| report.space);
-        let read_path = self.0.get(&id).map(|report| report.read_path);
+        let up = self.reports.contains_key(&id);
+        let disk = self.reports.get(&id).and_then(|report| report.space);
+        let read_path = self.reports.get(&id).map(|report| report.read_path);
         NodeStatus {
             id,
             up,
@@ -54,13 +74,13 @@ impl Survey {
             silent_old_copies: Vec::new(),
             read_path,
             disk,
-            no_vote: self.0.get(&id).and_then(|it| it.no_vote.clone()),
+            no_vote: self.reports.get(&id).and_then(|it| it.no_vote.clone()),
             suspected: suspect.map(Into::into),
         }
     }
 
     pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
-        self.0.get(&node)
+        self.reports.get(&node)
     }
 
     pub fn old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
@@ -68,7 +88,7 @@ impl Survey {
             (host.assignment(*id)).is_some_and(|it| it.hosts().all(|host| host != node))
         };
         let copies = self
-            .0
+            .reports
             .get(&node)
             .into_iter()
             .flat_map(|it| it.copies.keys());
@@ -76,7 +96,7 @@ impl Survey {
     }
 
     pub fn silent_old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
-        let Some(report) = self.0.get(&node) else {
+        let Some(report) = self.reports.get(&node) else {
             let may_have_left = |id: &DatabaseId| {
                 host.assignment(*id).is_some_and(|it| {
                     it.hosts().all(|host| host != node)
@@ -93,7 +113,8 @@ impl Survey {
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
-        (self.0.iter()).filter_map(move |(&node, report)| match report.copies.get(&database)? {
+        let holders = self.holders.get(&database).into_iter().flatten();
+        holders.filter_map(move |&node| match &self.reports[&node].copies[&database] {
             CopyReport::Open(status) => Some((node, &**status)),
             CopyReport::Closed(_) => None,
         })
@@ -112,13 +133,13 @@ impl Survey {
 
     pub fn quarantine(&self, database: DatabaseId) -> Option<&QuarantineReport> {
         let (leader, _) = self.leader(database)?;
-        self.0.get(&leader)?.quarantines.get(&database)
+        self.reports.get(&leader)?.quarantines.get(&database)
     }
 
     /// For the operator, to whom a database is online only if it serves its accounts.
     pub fn describe_service(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
         let mut status = self.describe(host, database);
-        let is_unsettled = |node: &mut NodeId| self.0[node].unsettled.contains(&database);
+        let is_unsettled = |node: &mut NodeId| self.reports[node].unsettled.contains(&database);
         if status.active.take_if(is_unsettled).is_some() {
             status.state = DatabaseState::Activating;
             status.reason = Some(UNSETTLED.to_owned());
@@ -150,7 +171,7 @@ impl Survey {
                 .max_by_key(|&(epoch, _)| epoch)
                 .map(|(_, waiting)| waiting),
         };
-        let is_unheard = nodes.iter().all(|node| !self.0.contains_key(node));
+        let is_unheard = nodes.iter().all(|node| !self.reports.contains_key(node));
         let (waiting_for, reason) = match waiting {
             Some(waiting) => (waiting.nodes.clone(), Some(waiting.reason.to_string())),
             None if is_unheard => (nodes.to_vec(), Some("no copy answers".to_owned())),
@@ -162,13 +183,20 @@ impl Survey {
             (None, None) => (DatabaseState::Activating, None),
         };
         let summarize = |&node: &NodeId| {
-            let report = self.0.get(&node).and_then(|report| report.copies.get(&id));
+            let report = self
+                .reports
+                .get(&node)
+                .and_then(|report| report.copies.get(&id));
             let summary = match report {
                 Some(CopyReport::Open(copy)) => summarize_open(node, copy, leader),
                 Some(CopyReport::Closed(why)) => summarize_down(node, Some(why.clone())),
                 None => summarize_down(node, None),
             };
-            let set_aside = self.0.get(&node).into_iter().flat_map(|it| &it.set_aside);
+            let set_aside = self
+                .reports
+                .get(&node)
+                .into_iter()
+                .flat_map(|it| &it.set_aside);
             let paths = set_aside.filter_map(|(of, path)| (*of == id).then_some(path));
             CopySummary {
                 diverged: (self.open_copies(id)).any(|(_, copy)| copy.diverged.contains(&node)),

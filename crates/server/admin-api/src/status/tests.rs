@@ -38,7 +38,7 @@ fn copy(role: RoleName, epoch: u32) -> CopyStatus {
     }
 }
 
-fn active(epoch: u32, passives: &[u32]) -> CopyStatus {
+pub(crate) fn active(epoch: u32, passives: &[u32]) -> CopyStatus {
     let feed = |&node| PassiveStatus {
         node: NodeId(node),
         lag_bytes: 100,
@@ -51,7 +51,7 @@ fn active(epoch: u32, passives: &[u32]) -> CopyStatus {
     }
 }
 
-fn passive(of: u32, epoch: u32) -> CopyStatus {
+pub(crate) fn passive(of: u32, epoch: u32) -> CopyStatus {
     copy(RoleName::Passive { of: NodeId(of) }, epoch)
 }
 
@@ -81,10 +81,10 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
             },
         ))
     });
-    Survey(reports.collect()).conclude(DatabaseId(0), &NODES, Epoch(77))
+    Survey::new(reports.collect()).conclude(DatabaseId(0), &NODES, Epoch(77))
 }
 
-fn conclude(copies: [Option<CopyStatus>; 3]) -> DatabaseStatus {
+pub(crate) fn conclude(copies: [Option<CopyStatus>; 3]) -> DatabaseStatus {
     conclude_reports(copies.map(|copy| copy.map(Box::new).map(CopyReport::Open)))
 }
 

@@ -1,0 +1,139 @@
+//! What concerns the cluster as a whole: its coordinator, archive, upgrade and growth.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use super::Severity::{Attention, Note};
+use super::{Problem, ProblemKind, Supplement};
+use crate::doubt::ADVICE;
+use crate::status::{ClusterStatus, NodeStatus};
+use crate::words::count;
+
+const ARCHIVE_LAG_WARNING_MS: u64 = 10_000;
+const MAX_DATABASES_NAMED: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CoordinatorState {
+    Up,
+    ReadOnly,
+    Down,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UpgradeOverview {
+    /// The cluster's format level. Zero until a new cluster has recorded one.
+    pub level: u64,
+    pub under_way: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GrowthOverview {
+    /// The number of databases.
+    pub to: u32,
+    pub problem: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ArchiveOverview {
+    pub url: String,
+    /// That of the database which is furthest behind.
+    pub lag_ms: u64,
+    pub databases_behind: usize,
+}
+
+impl CoordinatorState {
+    pub(super) fn of(status: &ClusterStatus) -> Self {
+        match status.coordinator_reachable {
+            true if status.coordinator_problem.is_some() => Self::ReadOnly,
+            true => Self::Up,
+            false => Self::Down,
+        }
+    }
+}
+
+impl UpgradeOverview {
+    pub(super) fn of(nodes: &[NodeStatus]) -> Self {
+        let is_ahead = |node: &NodeStatus| node.level.is_some() && node.build_level > node.level;
+        Self {
+            level: nodes.iter().filter_map(|it| it.level).max().unwrap_or(0),
+            under_way: nodes.iter().any(is_ahead),
+        }
+    }
+}
+
+pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<Problem> {
+    let warnings = (status.coordinator_problem.iter()).chain(&status.coordinator_warnings);
+    let mut texts = Vec::from_iter(warnings.map(|it| format!("Warning: {it}")));
+    if !status.coordinator_reachable {
+        texts.push("The coordinator does not answer, so nothing can fail over.".to_owned());
+    }
+    let of_coordinator = |text| Problem::new(Attention, ProblemKind::Coordinator, text);
+    let mut problems = Vec::from_iter(texts.into_iter().map(of_coordinator));
+    if let Some(GrowthOverview {
+        to,
+        problem: Some(why),
+    }) = &supplement.growth
+    {
+        let text = format!("The growth to {to} databases is held up: {why}.");
+        problems.push(Problem::new(Attention, ProblemKind::Growth, text));
+    }
+    let in_doubt = &supplement.accounts_in_doubt;
+    if !in_doubt.is_empty() {
+        let which = match in_doubt.len() {
+            ..=MAX_DATABASES_NAMED => format!(
+                "databases {:?}",
+                Vec::from_iter(in_doubt.iter().map(|id| id.0))
+            ),
+            many => count(many as u64, "database"),
+        };
+        let text =
+            format!("Warning: {which} were forced on or restored, and may lack accounts. {ADVICE}");
+        problems
+            .push(Problem::new(Attention, ProblemKind::AccountsInDoubt, text).of(in_doubt.clone()));
+    }
+    problems
+}
+
+pub(super) fn archive(
+    status: &ClusterStatus,
+    problems: &mut Vec<Problem>,
+) -> Option<ArchiveOverview> {
+    let archive = status.archive.as_ref()?;
+    let uploads = BTreeMap::from_iter(archive.databases.iter().map(|it| (it.id, &it.status)));
+    let mut databases_behind = 0;
+    for id in status.databases.iter().map(|database| database.id) {
+        let trouble = match uploads.get(&id) {
+            None => "no copy uploads it".to_owned(),
+            Some(it) => match &it.problem {
+                Some(problem) => problem.clone(),
+                None if !it.is_restorable => "a page set must be finished first".to_owned(),
+                None if it.lag_ms > ARCHIVE_LAG_WARNING_MS => {
+                    format!("{} to go", ByteSize(it.lag_bytes))
+                }
+                None => continue,
+            },
+        };
+        let text = format!("Database {id} is NOT UP TO DATE IN THE ARCHIVE: {trouble}.");
+        problems.push(Problem::new(Attention, ProblemKind::Archive, text).of([id]));
+        databases_behind += 1;
+    }
+    let (url, lag_ms) = (
+        archive.url.clone(),
+        uploads.values().map(|it| it.lag_ms).max(),
+    );
+    problems.extend(lag_ms.map(|ms| {
+        let text = format!(
+            "The archive at {url} is {:.1} s behind.",
+            ms as f64 / 1000.0
+        );
+        Problem::new(Note, ProblemKind::Archive, text)
+    }));
+    Some(ArchiveOverview {
+        url,
+        lag_ms: lag_ms.unwrap_or(0),
+        databases_behind,
+    })
+}
