@@ -171,7 +171,7 @@ impl Account {
             (_, Err(Refusal::OnlyParent)) => Told::OnlyParent,
             (_, Err(Refusal::FolderExists)) => Told::FolderExists,
             (_, Err(Refusal::NoSuchMessage)) => Told::Content(None),
-            (_, Ok(Answer::Done | Answer::FolderDeleted(_))) => Told::Done,
+            (_, Ok(Answer::Done | Answer::Expunged(_) | Answer::FolderDeleted(_))) => Told::Done,
             (_, Ok(Answer::Names(names))) => {
                 Told::Names(names.iter().map(|it| Place::named(&it.name)).collect())
             }

@@ -14,5 +14,5 @@ mod service;
 mod transport;
 
 pub use patience::Patience;
-pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push};
+pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push, outcome_of};
 pub use transport::{Tls, Transport};

@@ -1,6 +1,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use candor_events::{Client, Outcome};
 use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
 use tokio::time::Instant;
 
@@ -68,6 +69,15 @@ pub trait MailService: Clone + Send + Sync + 'static {
     }
 }
 
+/// How events and metrics count a refusal.
+pub fn outcome_of(refusal: &Refusal) -> Outcome {
+    match refusal {
+        Refusal::InDoubt => Outcome::InDoubt,
+        _ if refusal.is_temporary() => Outcome::TryAgain,
+        _ => Outcome::Refused,
+    }
+}
+
 /// A client that has been silent for longer is asked for before a destructive change is sent: it may
 /// have given up behind a partition, unseen. A packet can be as long on its way anyway.
 pub(crate) const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(100);
@@ -129,6 +139,14 @@ pub trait Login: Send + Sync + 'static {
 
     /// The peer says for whom it makes the claims that follow. It need not be believed.
     fn name_client(&mut self, _client: Option<IpAddr>) {}
+
+    /// What the client calls itself, for the events.
+    fn name_app(&mut self, _app: Box<str>) {}
+
+    /// The client, as events name it.
+    fn describe_client(&self) -> Client {
+        Client::default()
+    }
 }
 
 /// Who a client says that it is, and its proof.

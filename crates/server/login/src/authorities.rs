@@ -1,19 +1,13 @@
 //! Whose word counts at a login, beside the account's own record.
 
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use candor_auth::ldap::Directory;
 use candor_auth::oauth::Issuer;
 use candor_config::{Auth, Network};
 use candor_mail::Address;
-
-/// Where Debian and Red Hat keep the CAs that the system trusts.
-const SYSTEM_CAS: [&str; 2] = [
-    "/etc/ssl/certs/ca-certificates.crt",
-    "/etc/pki/tls/certs/ca-bundle.crt",
-];
 
 #[derive(Default)]
 pub struct Authorities {
@@ -28,8 +22,7 @@ impl Authorities {
     /// Waits for no server.
     pub fn start(settings: &Auth) -> anyhow::Result<Self> {
         let trusting = |ca: &Option<PathBuf>| {
-            let system = SYSTEM_CAS.into_iter().map(Path::new).find(|it| it.exists());
-            candor_tls::verifying_client(ca.as_deref().or(system))
+            candor_tls::verifying_client(ca.as_deref().or(candor_tls::system_cas()))
         };
         let directory = (settings.ldap.as_ref())
             .map(|it| anyhow::Ok(Directory::new(it.clone(), trusting(&it.ca)?)?));

@@ -65,9 +65,10 @@ pub async fn serve(
     let session = move |stream, peer| {
         let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
         async move {
-            let Some((mut stream, _, login)) = entrance.admit(stream, peer, false).await else {
+            let Some((mut stream, _, mut login)) = entrance.admit(stream, peer, false).await else {
                 return;
             };
+            login.set_protocol("sieve");
             let service = service.under(login.master());
             match login.take_sieve_seats() {
                 Some(_seats) => managesieve::serve(stream, settings, service, login).await,

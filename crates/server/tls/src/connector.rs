@@ -53,6 +53,16 @@ impl fmt::Debug for Connector {
     }
 }
 
+/// Where Debian and Red Hat keep the CAs that the system trusts.
+const SYSTEM_CAS: [&str; 2] = [
+    "/etc/ssl/certs/ca-certificates.crt",
+    "/etc/pki/tls/certs/ca-bundle.crt",
+];
+
+pub fn system_cas<'a>() -> Option<&'a Path> {
+    SYSTEM_CAS.into_iter().map(Path::new).find(|it| it.exists())
+}
+
 /// For the command line. It trusts these CAs alone, and checks dates.
 pub fn verifying_client(ca: Option<&Path>) -> Result<ClientConfig, TlsError> {
     let roots = match ca {

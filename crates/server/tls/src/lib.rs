@@ -16,7 +16,7 @@ mod reload;
 
 pub use acceptor::Acceptor;
 pub use authority::{Authority, Issued};
-pub use connector::{Connector, verifying_client};
+pub use connector::{Connector, system_cas, verifying_client};
 pub use error::TlsError;
 pub use material::{PairFiles, provider};
 pub use mutual::{Mutual, has_name};

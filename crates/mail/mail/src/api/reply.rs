@@ -98,6 +98,9 @@ pub enum Answer {
         next: Option<Uid>,
     },
     Converting(bool),
+    /// The message's UID in each of its folders.
+    Filed(Vec<Uid>),
+    Expunged(UidSet),
 }
 
 /// What has become of an account that existed at some time.

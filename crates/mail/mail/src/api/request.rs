@@ -218,7 +218,8 @@ pub enum Change {
         to: String,
         remove: bool,
     },
-    /// `Done`. Removes the messages that are flagged deleted, or only those of them in `uids`.
+    /// `Expunged`, or `Done` below level 4. Removes the messages that are flagged deleted, or only
+    /// those of them in `uids`.
     Expunge {
         folder: FolderId,
         uids: Option<UidSet>,
@@ -227,7 +228,8 @@ pub enum Change {
     SetUses { name: String, uses: Uses },
     /// Each step names its answer.
     Transfer { transfer: TransferId, step: Step },
-    /// `Done`. The message goes to all the folders, each named once, and to the outbox, or nowhere.
+    /// `Filed`, or `Done` below level 4. The message goes to all the folders, each named once, and
+    /// to the outbox, or nowhere.
     File {
         filings: Vec<Filing>,
         redirects: Vec<Redirect>,
@@ -244,8 +246,8 @@ pub enum Change {
         /// What it gets, suspended, if that is not known.
         locked: Account,
     },
-    /// `Done`, even if the message is gone. Expunges it from a quarantined mailbox, unless it needs
-    /// no lost page. It is the operator's word that no source will return.
+    /// Answered like `Expunge`, even if the message is gone. Expunges it from a quarantined mailbox,
+    /// unless it needs no lost page. It is the operator's word that no source will return.
     GiveUp { folder: String, uid: Uid },
     /// `Done`. The same for all the accounts that a lost page of the directory lists, as a report
     /// names it. Refused unless the page is still damaged.

@@ -19,7 +19,9 @@ use crate::job::{Result, Stop};
 use crate::long_change::flagging::{Alike, conflicts};
 use crate::long_change::visit::{self, Visited};
 use crate::message::{adjacent, flags};
-use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan, level};
+use crate::schema::{
+    Action, Advance, Charge, Edit, Entry, FolderState, Plan, UID_ANSWERS_LEVEL, level,
+};
 use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
@@ -193,6 +195,9 @@ impl Plan {
                 source: self.uids,
                 first,
             },
+            Action::Expunge if level::allows(pages, UID_ANSWERS_LEVEL)? => {
+                Answer::Expunged(self.uids)
+            }
             Action::Expunge => Answer::Done,
         })
     }

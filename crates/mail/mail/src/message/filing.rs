@@ -9,8 +9,8 @@ use crate::folder::folder_edit::FolderEdit;
 use crate::job::{Result, Stop};
 use crate::message::append::checked_bytes;
 use crate::message::{flags, stored};
-use crate::schema::{Charge, Entry};
-use crate::{Filing, MAX_FILINGS, NewMessage, Redirect, canonical_name};
+use crate::schema::{Charge, Entry, UID_ANSWERS_LEVEL, level};
+use crate::{Answer, Filing, MAX_FILINGS, NewMessage, Redirect, canonical_name};
 
 impl Mailbox<'_> {
     /// The message's own flags are not used.
@@ -21,7 +21,7 @@ impl Mailbox<'_> {
         redirects: &[Redirect],
         message: &NewMessage,
         timeline: Epoch,
-    ) -> Result<()> {
+    ) -> Result<Answer> {
         if !(1..=MAX_FILINGS).contains(&filings.len().max(redirects.len())) {
             return Err(Stop::invalid(
                 "a message is filed into too few or too many folders",
@@ -30,6 +30,7 @@ impl Mailbox<'_> {
         let (bytes, tree) = (checked_bytes(message)?, self.ensure_tree(pages)?);
         let mut disk_bytes = limits::stored_bytes(message.last_piece.len() as u64);
         let mut first: Option<Entry> = None;
+        let mut uids = Vec::new();
         for filing in filings {
             if let Some(uses) = filing.creates
                 && self
@@ -61,10 +62,14 @@ impl Mailbox<'_> {
                 }
             };
             let mut edit = FolderEdit::new(tree, folder, modseq);
-            edit.add(pages, entry)?;
+            uids.push(edit.add(pages, entry)?);
             edit.finish(pages, &mut self.header)?;
         }
         self.queue(pages, redirects, message, first, timeline)?;
-        self.save(pages)
+        self.save(pages)?;
+        Ok(match level::allows(pages, UID_ANSWERS_LEVEL)? {
+            true => Answer::Filed(uids),
+            false => Answer::Done,
+        })
     }
 }

@@ -385,7 +385,10 @@ fn apply(
             filings,
             redirects,
             message,
-        } => open(pages)?.file(pages, filings, redirects, message, now.timeline)?,
+        } => {
+            let filed = open(pages)?.file(pages, filings, redirects, message, now.timeline);
+            return filed.map(Some);
+        }
         Change::EditOutbox { id, step } => {
             let mailbox = directory::find(pages, address)?.map(|_| open(pages));
             outbox::edit(pages, address, mailbox.transpose()?, *id, step)?

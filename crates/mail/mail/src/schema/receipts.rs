@@ -8,6 +8,9 @@ use crate::job::{Result, Stop};
 use crate::{Answer, CallId, FolderId, ModSeq, Refusal, Revival, ScriptRefusal, Sending};
 use crate::{Uid, UidSet, UidValidity};
 
+/// From this level on, an expunge and a filing answer with their UIDs.
+pub(crate) const UID_ANSWERS_LEVEL: u64 = 4;
+
 record! {
     /// What every sending of one change has in common.
     #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +59,8 @@ pub(crate) enum Effect {
     ScriptsEdited(Option<ScriptRefusal>),
     Sending(Sending),
     Revival(Revival),
+    Filed(Vec<Uid>),
+    Expunged(UidSet),
 }
 
 /// A refusal that holds for every sending of a change.
@@ -92,6 +97,8 @@ variants!(Effect {
     7 => ScriptsEdited(1 => refusal),
     8 => Sending(1 => sending),
     9 => Revival(1 => revival),
+    20 => Filed(1 => uids),
+    21 => Expunged(1 => uids),
 });
 
 variants!(Reason {
@@ -145,6 +152,8 @@ impl Receipt {
             Answer::Script(outcome) => Effect::ScriptsEdited(outcome.err()),
             Answer::Sending(sending) => Effect::Sending(sending),
             Answer::Revival(revival) => Effect::Revival(revival),
+            Answer::Filed(uids) => Effect::Filed(uids),
+            Answer::Expunged(uids) => Effect::Expunged(uids),
             _ => return Err(Stop::broken("no receipt can hold a change's answer")),
         }))
     }
@@ -184,6 +193,8 @@ impl From<Effect> for Answer {
             Effect::ScriptsEdited(refusal) => Self::Script(refusal.map_or(Ok(Bytes::new()), Err)),
             Effect::Sending(sending) => Self::Sending(sending),
             Effect::Revival(revival) => Self::Revival(revival),
+            Effect::Filed(uids) => Self::Filed(uids),
+            Effect::Expunged(uids) => Self::Expunged(uids),
         }
     }
 }

@@ -179,6 +179,10 @@ fn a_receipt_gives_back_the_answer_or_refusal() {
     let (modseq, conflicts) = (Some(ModSeq(0)), set(2..=9));
     for answer in [
         Answer::Done,
+        Answer::Filed(vec![Uid(1), Uid(70_000)]),
+        Answer::Filed(Vec::new()),
+        Answer::Expunged([1, 9].into()),
+        Answer::Expunged(Default::default()),
         Answer::Created(0),
         Answer::FolderDeleted(FolderId(4)),
         Answer::Appended { uid_validity, uid },

@@ -170,7 +170,9 @@ impl PlainAccount {
             Change::Expunge { folder, uids } => {
                 let folder = self.by_id(*folder);
                 let is_named = |uid: Uid| uids.as_ref().is_none_or(|uids| uids.contains(uid.0));
-                folder.remove(&folder.uids(|it| it.flags.has(Flags::DELETED) && is_named(it.uid)));
+                let gone = folder.uids(|it| it.flags.has(Flags::DELETED) && is_named(it.uid));
+                folder.remove(&gone);
+                return Ok(Answer::Expunged(gone));
             }
             other => return self.apply_reshaping(other),
         }

@@ -80,15 +80,23 @@ pub(crate) enum Verdict {
     /// As if there were no script.
     Keep,
     /// To these folders, and to the outbox. With neither, the message is discarded.
-    File(Vec<Filing>, Vec<Redirect>),
+    File(Vec<Filing>, Vec<Redirect>, Remarks),
     Reject(String),
     Defer(Refusal),
+}
+
+/// What a delivery's event tells of its scripts, beside the folders.
+#[derive(Clone, Default)]
+pub(crate) struct Remarks {
+    pub redirected_to: Vec<String>,
+    /// Something that a script wanted was not done.
+    pub has_failed: bool,
 }
 
 impl Verdict {
     /// The memory that its filings take.
     pub fn bytes(&self) -> usize {
-        let Self::File(filings, _) = self else {
+        let Self::File(filings, ..) = self else {
             return 0;
         };
         let strings = (filings.iter()).flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
@@ -145,7 +153,7 @@ impl Filtering {
             false => Arc::default(),
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
-        let mut redirects = Vec::new();
+        let (mut redirects, mut remarks) = (Vec::new(), Remarks::default());
         for script in &self.scripts {
             let Some(earlier_flags) = &mut keep else {
                 break;
@@ -164,9 +172,11 @@ impl Filtering {
             }
             // A script that fails counts as one that keeps the message.
             let Some(Ok(mut outcome)) = result else {
+                remarks.has_failed = true;
                 continue;
             };
             if outcome.has_loop {
+                remarks.has_failed = true;
                 let account = &self.account;
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
             }
@@ -188,7 +198,9 @@ impl Filtering {
                 };
                 let unsent = sender.send(&outcome).await?;
                 redirects.extend(unsent.for_now);
+                remarks.redirected_to.append(&mut outcome.redirects);
                 if unsent.is_any_refused {
+                    remarks.has_failed = true;
                     outcome.keep.get_or_insert_default();
                 }
             }
@@ -217,7 +229,7 @@ impl Filtering {
         if let Some(flags) = keep {
             add(&mut filings, &self.folder, flags, None);
         }
-        Ok(Verdict::File(filings, redirects))
+        Ok(Verdict::File(filings, redirects, remarks))
     }
 
     /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.

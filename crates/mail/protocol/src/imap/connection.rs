@@ -70,6 +70,10 @@ pub struct Connection<T> {
     command_began: Instant,
     has_been_probed: bool,
     is_broken: bool,
+    /// How long the present command has waited for its client to send or to read.
+    pub client_time: Duration,
+    /// What the folder that was selected last was called then.
+    pub selected_name: Box<str>,
     pub out: Output,
     pub pipeline: Pipeline,
     /// What the command holds besides its output.
@@ -90,6 +94,8 @@ impl<T: Transport> Connection<T> {
             command_began: Instant::now(),
             has_been_probed: false,
             is_broken: false,
+            client_time: Duration::ZERO,
+            selected_name: Box::default(),
             out: Output::default(),
             pipeline: Pipeline::default(),
             held_bytes: 0,
@@ -233,8 +239,10 @@ impl<T: Transport> Connection<T> {
         literal.waits = false;
         let mut piece = None;
         if literal.bytes > 0 {
-            let deadline = Instant::now() + self.settings.transfer_timeout;
+            let began = Instant::now();
+            let deadline = began + self.settings.transfer_timeout;
             let bytes = (self.input.stream(&mut self.stream, literal.bytes, deadline)).await?;
+            self.client_time += began.elapsed();
             literal.bytes -= bytes.len() as u64;
             piece = Some(bytes);
         }
@@ -273,10 +281,12 @@ impl<T: Transport> Connection<T> {
         if self.is_broken {
             return Err(Failure::Broken);
         }
-        let bytes = self.held_bytes() + more_bytes;
+        let (bytes, began) = (self.held_bytes() + more_bytes, Instant::now());
         let write = pin!((self.out).send(&mut self.stream, self.settings.transfer_timeout));
         let sent = (self.settings.outflow).watch(write, self.reader.as_ref(), bytes);
-        sent.await.and_then(Result::ok).ok_or(Failure::Broken)
+        let sent = sent.await.and_then(Result::ok);
+        self.client_time += began.elapsed();
+        sent.ok_or(Failure::Broken)
     }
 
     /// Long responses call this as they go, which is how a slow reader slows them down.
@@ -315,11 +325,12 @@ impl<T: Transport> Connection<T> {
 
     /// Before a call that may probe. Neither has the time to wait behind a download on a slow line.
     pub async fn drain(&mut self) -> Result<(), Refusal> {
-        let bytes = self.held_bytes();
+        let (bytes, began) = (self.held_bytes(), Instant::now());
         let mut drain = Box::pin(within(self.settings.transfer_timeout, self.stream.drain()));
         let outflow = &self.settings.outflow;
         let drained = outflow.watch_as_one_wait(drain.as_mut(), self.reader.as_ref(), bytes);
         let drained = drained.await.and_then(Result::ok);
+        self.client_time += began.elapsed();
         self.is_broken |= drained.is_none();
         drained.ok_or(Refusal::Unavailable)
     }

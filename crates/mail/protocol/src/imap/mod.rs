@@ -23,6 +23,7 @@ mod pipeline;
 mod progress;
 mod read_ahead;
 mod recent;
+mod recording;
 mod rows;
 mod search_budget;
 mod selection;

@@ -31,6 +31,7 @@ impl Failure {
     pub const EXPUNGED: Self = Self::No("EXPUNGEISSUED", "Some of the messages have been deleted");
     pub const NEEDS_TLS: Self = Self::No("PRIVACYREQUIRED", "A password may be sent only over TLS");
     pub const FOLDER_GONE: Self = Self::Bye("The selected folder has been deleted");
+    pub const IN_DOUBT: &str = "[UNAVAILABLE] It is not known whether the change was made";
     pub const TOKEN_EXPIRED: Self = Self::Bye("[EXPIRED] The token has expired; log in again");
 
     /// For an answer of the wrong kind, which only a faulty peer can cause.
@@ -68,9 +69,7 @@ impl From<Refusal> for Failure {
                 Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
             }
             // NO would say that nothing has happened.
-            Refusal::InDoubt => {
-                Self::Bye("[UNAVAILABLE] It is not known whether the change was made")
-            }
+            Refusal::InDoubt => Self::Bye(Self::IN_DOUBT),
             other => Self::Refused(other),
         }
     }

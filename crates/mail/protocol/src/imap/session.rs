@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use candor_events::timings;
 use candor_mail::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
@@ -15,7 +16,7 @@ use super::selection::Selection;
 use super::syntax::{self, Command, Credentials, Key, Malformed, Numbering};
 use super::user::User;
 use super::view::View;
-use super::{capability, enabled};
+use super::{capability, enabled, recording};
 use crate::intake::Budget;
 use crate::{Denial, Login, Pass, Push, Tls, Transport};
 
@@ -169,6 +170,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             false => syntax::parse(&frame.text).map_err(Failure::from),
         };
         let may_renumber = command.as_ref().is_ok_and(may_renumber);
+        let timed = (command.as_ref().ok())
+            .and_then(|it| recording::operation_of(it, self.selected.is_some()));
+        let began = Instant::now();
+        self.connection.client_time = Default::default();
         let mut _pass = None;
         let outcome = match command {
             Ok(command) => match self.admit(&command).await {
@@ -180,6 +185,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             },
             Err(failure) => Err(failure),
         };
+        if let Some(operation) = timed {
+            let took = began.elapsed().saturating_sub(self.connection.client_time);
+            timings::note(operation, recording::classify(&outcome), took);
+        }
         let mut outcome = match outcome {
             Err(failure) if failure.ends_session() => return Err(failure),
             outcome => outcome,
@@ -272,9 +281,15 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 Ok(Done::Plainly)
             }
             (Command::Noop, _) if selected.is_none() => Ok(Done::Plainly),
-            (Command::Id(client), user) => {
+            (Command::Id((client, app)), user) => {
                 if client.is_some() && user.is_none() {
                     self.login.name_client(client);
+                }
+                if let Some(app) = app {
+                    self.login.name_app(app);
+                    if let Some(user) = &mut self.user {
+                        user.client = self.login.describe_client().into();
+                    }
                 }
                 Ok(id::id(out))
             }
@@ -338,9 +353,9 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         match login::log_in(&mut self.connection, limits, &mut self.login, credentials).await? {
             Ok((account, incarnation)) => {
                 let (service, settings) = (self.service.clone(), &self.connection.settings);
-                let outflow = settings.outflow.clone();
+                let (client, outflow) = (self.login.describe_client(), settings.outflow.clone());
                 let (user, done) = (
-                    User::new(service, account, incarnation, outflow),
+                    User::new(service, account, incarnation, client, outflow),
                     capability::text(settings),
                 );
                 self.connection.out.own_namespace = user.own_namespace().await?;

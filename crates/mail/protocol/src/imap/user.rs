@@ -1,5 +1,6 @@
 use std::sync::{Arc, OnceLock};
 
+use candor_events::Client;
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
 use candor_mail::{Namespace, Query, Watch};
 
@@ -7,6 +8,7 @@ use super::connection::{Connection, Fetcher};
 use super::outcome::Failure;
 use super::outflow::{Outflow, Reader};
 use super::output::Output;
+use super::recording::Recorded;
 use super::view::View;
 use crate::{MailService, Transport};
 
@@ -16,16 +18,24 @@ pub struct User<S> {
     pub service: S,
     pub account: Address,
     pub incarnation: Incarnation,
+    pub client: Arc<Client>,
     outflow: Outflow,
     reader: OnceLock<Arc<Reader>>,
 }
 
 impl<S: MailService> User<S> {
-    pub fn new(service: S, account: Address, incarnation: Incarnation, outflow: Outflow) -> Self {
+    pub fn new(
+        service: S,
+        account: Address,
+        incarnation: Incarnation,
+        client: Client,
+        outflow: Outflow,
+    ) -> Self {
         Self {
             service,
             account,
             incarnation,
+            client: client.into(),
             outflow,
             reader: OnceLock::new(),
         }
@@ -95,15 +105,22 @@ impl<S: MailService> User<S> {
         view: Option<&View>,
         connection: &mut Connection<impl Transport>,
     ) -> Result<Reply, Refusal> {
-        let is_destructive = change.is_destructive();
+        let (is_destructive, recorded) = (change.is_destructive(), Recorded::of(&change));
         let request = self.request(Operation::Change(change), view);
-        match is_destructive {
+        let result = match is_destructive {
             true => {
                 connection.drain().await?;
                 self.service.call_for(request, connection).await
             }
             false => connection.keep_alive(self.service.call(request)).await,
+        };
+        let answer = result.as_ref().ok().map(|it| &it.answer);
+        if let Some(kind) =
+            (recorded.as_ref()).and_then(|it| it.kind(&connection.selected_name, answer))
+        {
+            self.record(kind, result.as_ref().err());
         }
+        result
     }
 
     /// Like [`Self::change`], in the middle of a FETCH.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_events::Place;
 use candor_mail::{
     Answer, Block, Change, Filing, Flags, NewBatch, NewMessage, Operation, PIECE_BYTES, Redirect,
     Refusal, Reply, Request, UPLOAD_LEASE, UploadId, Watch,
@@ -121,7 +122,7 @@ impl<S: MailService> Deliveries<S> {
         blocks: &[Block],
         structure: &Structure,
         verdicts: &[Verdict],
-    ) -> Vec<Result<(), Refusal>> {
+    ) -> Vec<Result<Vec<Place>, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
         let mut calls = Vec::new();
         for (delivery, verdict) in self.list.iter_mut().zip(verdicts) {
@@ -129,14 +130,14 @@ impl<S: MailService> Deliveries<S> {
             calls.push(async move {
                 let (filings, redirects) = match (verdict, delivery.outcome.take()) {
                     (Verdict::Defer(refusal), _) => return Err(refusal.clone()),
-                    (Verdict::Reject(_), _) => return Ok(()),
-                    (Verdict::File(filings, redirects), _)
+                    (Verdict::Reject(_), _) => return Ok(Vec::new()),
+                    (Verdict::File(filings, redirects, _), _)
                         if filings.is_empty() && redirects.is_empty() =>
                     {
-                        return Ok(());
+                        return Ok(Vec::new());
                     }
-                    (_, Some(outcome)) => return outcome.map(drop),
-                    (Verdict::File(filings, redirects), None) => {
+                    (_, Some(outcome)) => return outcome.map(|_| Vec::new()),
+                    (Verdict::File(filings, redirects, _), None) => {
                         (filings.clone(), redirects.clone())
                     }
                     (Verdict::Keep, None) => Default::default(),
@@ -262,7 +263,8 @@ impl Delivery {
         filings: Vec<Filing>,
         redirects: Vec<Redirect>,
         message: NewMessage,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<Place>, Refusal> {
+        let mut folders = Vec::from_iter(filings.iter().map(|it| it.folder.clone()));
         let mut result = None;
         if !filings.is_empty() || !redirects.is_empty() {
             let change = Change::File {
@@ -279,9 +281,10 @@ impl Delivery {
             }
         }
         let folder = self.target.folder.clone();
-        match result {
+        let reply = match result {
             Some(result) => result?,
             None => {
+                folders = vec![folder.clone()];
                 let change = if redirects.is_empty() {
                     Change::Append { folder, message }
                 } else {
@@ -300,7 +303,16 @@ impl Delivery {
             }
         };
         self.upload = None;
-        Ok(())
+        let uid_at = |at: usize| match &reply.answer {
+            Answer::Appended { uid, .. } => Some(uid.0),
+            Answer::Filed(uids) => uids.get(at).map(|it| it.0),
+            _ => None,
+        };
+        let place = |(at, folder)| Place {
+            folder,
+            uid: uid_at(at),
+        };
+        Ok(folders.into_iter().enumerate().map(place).collect())
     }
 
     fn message(

@@ -7,6 +7,7 @@ mod piece;
 mod pieces;
 
 use bytes::Bytes;
+use candor_events::Place;
 use candor_mail::{
     Address, Flags, Incarnation, InternalDate, MAX_BLOCKS, MAX_STRUCTURE_BYTES, News, Refusal, Uid,
     UidValidity, Watch,
@@ -86,29 +87,37 @@ impl<S: MailService> Intake<S> {
     }
 
     /// Saves the message. There is one result for each target, in their order.
-    pub async fn finish(mut self) -> Vec<Result<Saved, Refusal>> {
+    pub async fn finish(self) -> Vec<Result<Saved, Refusal>> {
+        self.save().await.1
+    }
+
+    /// The same, with the message's Message-ID.
+    pub(crate) async fn save(mut self) -> (Option<Bytes>, Vec<Result<Saved, Refusal>>) {
         let blocks = self.pieces.end_packing();
         match self.pieces.finish().await {
             Ok(rest) => {
                 let structure = self.scanner.finish();
-                (rest.deliveries.append(rest.last_piece, &blocks, structure)).await
+                let message_id = structure.envelope.message_id.clone();
+                let saving = rest.deliveries.append(rest.last_piece, &blocks, structure);
+                (message_id, saving.await)
             }
-            Err(refusal) => vec![Err(refusal); self.targets],
+            Err(refusal) => (None, vec![Err(refusal); self.targets]),
         }
     }
 
-    /// Like [`Self::finish`], with a verdict for each target. Where that saves nothing, `Ok` says only so.
-    pub(crate) async fn file(mut self, verdicts: &[Verdict]) -> Vec<Result<(), Refusal>> {
+    /// Like [`Self::save`], with a verdict for each target.
+    pub(crate) async fn file(
+        mut self,
+        verdicts: &[Verdict],
+    ) -> (Option<Bytes>, Vec<Result<Vec<Place>, Refusal>>) {
         let blocks = self.pieces.end_packing();
         match self.pieces.finish().await {
             Ok(rest) => {
                 let structure = self.scanner.finish();
-                (rest
-                    .deliveries
-                    .file(rest.last_piece, &blocks, &structure, verdicts))
-                .await
+                let filing = (rest.deliveries).file(rest.last_piece, &blocks, &structure, verdicts);
+                (structure.envelope.message_id.clone(), filing.await)
             }
-            Err(refusal) => vec![Err(refusal); self.targets],
+            Err(refusal) => (None, vec![Err(refusal); self.targets]),
         }
     }
 }

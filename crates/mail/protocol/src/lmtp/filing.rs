@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_mail::Refusal;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
-use super::reply::Reply;
+use super::recording::Fate;
 use crate::MailService;
 use crate::filter::{Filtering, Settings, Transcript, Verdict};
 use crate::intake::Intake;
@@ -16,14 +17,14 @@ const MAX_ACCOUNTS_AT_ONCE: usize = 16;
 /// A recipient whose scripts have not begun by then is put off, and the others get their replies.
 const FILTERING_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// For each recipient its reply, or the line that rejects the message.
+/// Gives the Message-ID, and a fate for each recipient.
 pub(super) async fn file<S: MailService>(
     intake: Intake<S>,
     filterings: Vec<Filtering>,
     transcript: Transcript,
     service: &S,
     settings: &Settings,
-) -> Vec<Result<Reply, String>> {
+) -> (Option<Bytes>, Vec<Fate>) {
     let content = transcript.finish();
     let deadline = Instant::now() + FILTERING_TIMEOUT;
     let shared = &content;
@@ -55,12 +56,18 @@ pub(super) async fn file<S: MailService>(
     done.sort_unstable_by_key(|(place, _)| *place);
     let (verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
-    let results = intake.file(&verdicts).await;
-    let replies = verdicts.into_iter().zip(results).map(|pair| match pair {
-        (Verdict::Reject(line), _) => Err(line),
-        (_, result) => Ok(Reply::to_saving(result)),
+    let (message_id, results) = intake.file(&verdicts).await;
+    let fates = verdicts.into_iter().zip(results).map(|pair| match pair {
+        (Verdict::Reject(line), _) => Fate::Rejected(line),
+        (_, Err(refusal)) => Fate::Refused(refusal),
+        (Verdict::File(filings, _, mut remarks), Ok(places)) => {
+            let wanted = filings.iter().map(|it| &it.folder);
+            remarks.has_failed |= !wanted.eq(places.iter().map(|it| &it.folder));
+            Fate::Accepted(places, Some(remarks))
+        }
+        (_, Ok(places)) => Fate::Accepted(places, None),
     });
-    replies.collect()
+    (message_id, fates.collect())
 }
 
 /// Each with its place among the recipients.

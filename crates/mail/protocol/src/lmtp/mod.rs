@@ -6,6 +6,7 @@ pub(crate) mod connection;
 mod data;
 mod filing;
 mod recipient;
+mod recording;
 mod reply;
 mod session;
 mod shutdown;

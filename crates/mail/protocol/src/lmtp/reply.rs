@@ -8,7 +8,6 @@ impl Reply {
     pub const START_TLS: Self = Self("220 2.0.0 Ready for TLS");
     pub const BYE: Self = Self("221 2.0.0 Bye");
     pub const OK: Self = Self("250 2.0.0 OK");
-    pub const SAVED: Self = Self("250 2.0.0 Saved");
     pub const SENDER_OK: Self = Self("250 2.1.0 Sender OK");
     pub const RECIPIENT_OK: Self = Self("250 2.1.5 Recipient OK");
     pub const CANNOT_VERIFY: Self = Self("252 2.5.0 Use RCPT to find out");
@@ -43,15 +42,6 @@ impl Reply {
     pub const NO_SUCH_USER: Self = Self("550 5.1.1 No such user");
     pub const OVER_QUOTA: Self = Self("552 5.2.2 The mailbox is over its quota");
     pub const TOO_BIG: Self = Self("552 5.3.4 The message is too big");
-
-    pub fn to_saving<T>(result: Result<T, Refusal>) -> Self {
-        match result {
-            Ok(_) => Self::SAVED,
-            // It was there at RCPT, and only the next RCPT can tell why it has gone.
-            Err(Refusal::NoSuchAccount) => Self::TRY_AGAIN,
-            Err(refusal) => Self::from(&refusal),
-        }
-    }
 
     /// Whether it tells of a client that does not keep to the protocol.
     pub fn is_protocol_error(self) -> bool {

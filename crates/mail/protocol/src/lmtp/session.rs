@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
+use candor_events::timings::{self, Operation};
+use candor_events::{Client, EventId, Outcome, clipped};
 use candor_mail::{Address, Flags, InternalDate, Refusal};
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -16,12 +18,13 @@ use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
 use super::filing;
 use super::recipient::{Recipient, likely_account};
+use super::recording::{Arrival, Fate};
 use super::reply::Reply;
 use super::shutdown::Delivery;
 use super::trace::{HostName, Trace};
 use crate::filter::{Filtering, Transcript};
 use crate::intake::{Budget, Intake, Target};
-use crate::{MailService, Pass, Patience, Tls, Transport};
+use crate::{MailService, Pass, Patience, Tls, Transport, outcome_of};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
@@ -246,6 +249,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let addresses = iter::once(first).chain(iter::from_fn(next));
         let addresses = Vec::from_iter(addresses.take(room.min(MAX_LOOKUPS_AT_ONCE)));
         let (settings, bytes) = (&*self.settings, transaction.message_bytes);
+        let began = Instant::now();
         let given = addresses.iter().flatten();
         let coming = Vec::from_iter(given.filter_map(|it| likely_account(settings, it)));
         let refused = &admission::admit(&mut transaction.pass, &self.service, &coming).await;
@@ -272,6 +276,10 @@ impl<T: Transport, S: MailService> Session<T, S> {
             let pass = &mut transaction.pass;
             admission::admit_namesakes(pass, &self.service, settings, &mut found).await;
         }
+        for found in &found {
+            let outcome = found.as_ref().map_or_else(outcome_of, |_| Outcome::Ok);
+            timings::note(Operation::Recipient, outcome, began.elapsed());
+        }
         let replies = Vec::from_iter(found.into_iter().map(|found| match found {
             Ok(recipient) => transaction.accept(recipient),
             Err(refusal) => Reply::from(&refusal),
@@ -288,19 +296,24 @@ impl<T: Transport, S: MailService> Session<T, S> {
             return Ok(());
         };
         self.reply(Reply::SEND_MESSAGE);
-        let targets = self.targets(&transaction);
+        let recipients = &transaction.recipients;
+        let ids = Vec::from_iter(recipients.iter().map(|_| EventId::draw()));
+        let targets = self.targets(&transaction, &ids);
         let filterings = self.filterings(&transaction, &targets);
         let mut transcript = Transcript::new(&self.settings.filter.memory, &filterings);
         let patience = transaction.patience(&[]);
         let service = self.service.with_patience(patience.clone());
         let intake = Intake::new(service.clone(), self.budget.clone(), targets);
-        let intake = self.read_message(intake, &mut transcript).await?;
+        let (intake, bytes) = self.read_message(intake, &mut transcript).await?;
+        let began = Instant::now();
         let (connection, settings) = (&mut self.connection, &*self.settings);
         let saving = async {
             match intake {
-                Some(intake) if filterings.is_empty() => (intake.finish().await.into_iter())
-                    .map(|it| Ok(Reply::to_saving(it)))
-                    .collect(),
+                Some(intake) if filterings.is_empty() => {
+                    let (message_id, results) = intake.save().await;
+                    let fates = iter::zip(results, recipients).map(Fate::without_script);
+                    (message_id, fates.collect())
+                }
                 Some(intake) => {
                     let settings = &settings.filter;
                     Box::pin(filing::file(
@@ -308,27 +321,40 @@ impl<T: Transport, S: MailService> Session<T, S> {
                     ))
                     .await
                 }
-                None => vec![Ok(Reply::TOO_BIG); transaction.recipients.len()],
+                None => (None, vec![Fate::TooBig; recipients.len()]),
             }
         };
         let must_end = move || connection.has_hung_up() || settings.shutdown.has_begun();
-        let replies = patience.during(Box::pin(saving), must_end).await;
-        for place in transaction.accepted {
-            match &replies[place] {
-                Ok(reply) => self.reply(*reply),
-                Err(rejection) => self.connection.put_line(rejection),
-            }
+        let (message_id, fates) = patience.during(Box::pin(saving), must_end).await;
+        let message_id = message_id.as_deref().map(clipped);
+        let arrival = Arrival {
+            client: &Client {
+                protocol: "lmtp",
+                address: Some(self.peer.ip().to_canonical()),
+                app: self.client.as_ref().map(|it| it.0.as_str().into()),
+                master: None,
+            },
+            sender: &clipped(&transaction.sender),
+            message_id: message_id.as_deref(),
+            bytes,
+            took: began.elapsed(),
+        };
+        for (place, fate) in fates.iter().enumerate() {
+            fate.record(ids[place], &recipients[place], &arrival);
+        }
+        for &place in &transaction.accepted {
+            self.connection.put_line(&fates[place].reply(ids[place]));
         }
         // These don't wait behind later commands: a client that misses them delivers twice.
         Ok(self.connection.flush().await?)
     }
 
-    /// Reads to the final dot. Gives the intake back unless the message was too big.
+    /// Reads to the final dot. Gives the intake back unless the message was too big, and its length.
     async fn read_message(
         &mut self,
         intake: Intake<S>,
         transcript: &mut Transcript,
-    ) -> Result<Option<Intake<S>>, Ending> {
+    ) -> Result<(Option<Intake<S>>, u64), Ending> {
         let mut intake = Some(intake);
         let mut unstuffer = Unstuffer::default();
         let mut bytes = 0;
@@ -344,7 +370,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             }
             input.advance(done.used);
             if done.has_ended {
-                return Ok(intake);
+                return Ok((intake, bytes));
             }
             // Counting what is left over keeps the buffer from growing.
             let room = MESSAGE_READ_BYTES - input.len();
@@ -375,7 +401,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         iter::zip(recipients, targets).map(filtering).collect()
     }
 
-    fn targets(&self, transaction: &Transaction) -> Vec<Target> {
+    fn targets(&self, transaction: &Transaction, ids: &[EventId]) -> Vec<Target> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH);
         let unix_seconds = now.unwrap_or_default().as_secs() as i64;
         let trace = Trace {
@@ -386,11 +412,11 @@ impl<T: Transport, S: MailService> Session<T, S> {
             tls: self.connection.tls(),
             date: candor_mime::format_date(unix_seconds),
         };
-        let target = |recipient: &Recipient| Target {
+        let target = |(recipient, &id): (&Recipient, &EventId)| Target {
             account: recipient.account.clone(),
             incarnation: None,
             folder: recipient.folder.clone(),
-            prefix: trace.fields(&recipient.traced_name()),
+            prefix: trace.fields(&recipient.traced_name(), id),
             flags: Flags::default(),
             date: InternalDate {
                 unix_seconds,
@@ -398,6 +424,8 @@ impl<T: Transport, S: MailService> Session<T, S> {
             },
             watch: None,
         };
-        transaction.recipients.iter().map(target).collect()
+        iter::zip(&transaction.recipients, ids)
+            .map(target)
+            .collect()
     }
 }

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
+use candor_events::EventId;
 
 use crate::Tls;
 
@@ -33,7 +34,7 @@ pub(super) struct Trace<'a> {
 }
 
 impl Trace<'_> {
-    pub fn fields(&self, recipient: &str) -> Bytes {
+    pub fn fields(&self, recipient: &str, id: EventId) -> Bytes {
         let (HostName(client), HostName(server)) = (self.client, self.server);
         let (peer, date) = (self.peer.to_canonical(), &self.date);
         let family = if peer.is_ipv6() { "IPv6:" } else { "" };
@@ -41,7 +42,7 @@ impl Trace<'_> {
         let rest = format!(
             ">\r\nDelivered-To: {recipient}\r\n\
              Received: from {client} ([{family}{peer}])\r\n\
-             \tby {server} with LMTP{secure}\r\n\
+             \tby {server} with LMTP{secure} id {id}\r\n\
              \tfor <{recipient}>; {date}\r\n"
         );
         [b"Return-Path: <", self.sender, rest.as_bytes()]
@@ -70,6 +71,8 @@ mod tests {
         };
         let mut recipients = (1..2000).filter_map(|n| format!("{}@b", "a".repeat(n)).parse().ok());
         let longest: Address = recipients.next_back().unwrap();
-        assert!(trace.fields(longest.as_str()).len() <= candor_mail::MAX_PREFIX_BYTES);
+        assert!(
+            trace.fields(longest.as_str(), EventId::draw()).len() <= candor_mail::MAX_PREFIX_BYTES
+        );
     }
 }

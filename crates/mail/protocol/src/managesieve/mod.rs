@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use candor_events::{Event, EventId, Kind, Outcome, timings};
 use candor_mail::{
     Address, Answer, Change, Incarnation, MAX_SCRIPT_BYTES, MAX_SCRIPTS, Operation, Query, Refusal,
     Request, ScriptEdit, ScriptRefusal, Scripts,
@@ -288,9 +289,42 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             }
             _ => return Err(Status::no("Unknown command, or the wrong arguments")),
         };
-        self.script(Operation::Change(Change::EditScripts(edit)))
-            .await
-            .map(drop)
+        self.edit(edit).await
+    }
+
+    async fn edit(&mut self, edit: ScriptEdit) -> Result<(), Status> {
+        let (action, script) = match &edit {
+            ScriptEdit::Put { name, .. } => ("put", name.clone()),
+            ScriptEdit::Activate { name: Some(name) } => ("activate", name.clone()),
+            ScriptEdit::Activate { name: None } => ("deactivate", String::new()),
+            ScriptEdit::Delete { name } => ("delete", name.clone()),
+            ScriptEdit::Rename { from, .. } => ("rename", from.clone()),
+        };
+        let began = Instant::now();
+        let answer = self
+            .call(Operation::Change(Change::EditScripts(edit)))
+            .await;
+        let (outcome, result) = match answer {
+            Ok(Answer::Script(Ok(_))) => (Outcome::Ok, Ok(())),
+            Ok(Answer::Script(Err(refusal))) => (Outcome::Refused, Err(refusal.into())),
+            Ok(_) => (Outcome::TryAgain, Err(Refusal::Unavailable.into())),
+            Err(refusal) => (crate::outcome_of(&refusal), Err(refusal.into())),
+        };
+        timings::note(timings::Operation::Script, outcome, began.elapsed());
+        if matches!(outcome, Outcome::Ok | Outcome::InDoubt) {
+            candor_events::record(Event {
+                id: EventId::draw(),
+                account: self.user.as_ref().map(|it| it.0.as_str()),
+                client: &self.login.describe_client(),
+                outcome,
+                reason: None,
+                kind: Kind::Script {
+                    action,
+                    script: &script,
+                },
+            });
+        }
+        result
     }
 
     async fn check(&mut self, source: &[u8]) -> Result<(), Status> {

@@ -38,6 +38,13 @@ async fn exchange(service: &Service, settings: Settings, pipe: usize, input: &[u
     output
 }
 
+fn saved_ids(output: &str) -> Vec<&str> {
+    let ids = output
+        .lines()
+        .filter_map(|it| it.strip_prefix("250 2.0.0 ")?.strip_suffix(" Saved"));
+    ids.collect()
+}
+
 /// The codes of the replies that follow those to the connection and to LHLO. Refusals come with
 /// their enhanced codes.
 pub async fn codes(service: &Service, settings: Settings, input: impl AsRef<[u8]>) -> String {
@@ -74,12 +81,14 @@ async fn a_message_is_stored_as_sent_behind_its_trace() {
         "220 localhost Candor LMTP ready\r\n250-localhost\r\n250-PIPELINING\r\n250-8BITMIME\r\n\
          250-SMTPUTF8\r\n250-SIZE 67108864\r\n250 ENHANCEDSTATUSCODES\r\n"
     ));
-    assert!(output.ends_with("250 2.0.0 Saved\r\n221 2.0.0 Bye\r\n"));
-    assert!(service.inbox(0)[0].starts_with(
-        b"Return-Path: <\"a> b\"@c>\r\nDelivered-To: u0@example.test\r\n\
-          Received: from evil_X:__y_ ([192.0.2.1])\r\n\tby localhost with LMTP\r\n\
+    let id = saved_ids(&output)[0];
+    assert!(output.ends_with(&format!("250 2.0.0 {id} Saved\r\n221 2.0.0 Bye\r\n")));
+    let trace = format!(
+        "Return-Path: <\"a> b\"@c>\r\nDelivered-To: u0@example.test\r\n\
+          Received: from evil_X:__y_ ([192.0.2.1])\r\n\tby localhost with LMTP id {id}\r\n\
           \tfor <u0@example.test>; "
-    ));
+    );
+    assert!(service.inbox(0)[0].starts_with(trace.as_bytes()));
     assert_eq!(received(&service, 0), [b".a\r\n\xff\0\n.\n\r\n"]);
 }
 
@@ -280,9 +289,11 @@ proptest! {
         let [whole, split] = [100_000, pipe].map(|pipe| {
             let service = Service::with_users(1);
             let output = exchange(&service, Settings::default(), pipe, input.as_bytes());
-            (runtime.block_on(output), received(&service, 0))
+            let output = runtime.block_on(output);
+            let without_ids = (saved_ids(&output).iter()).fold(output.clone(), |it, id| it.replace(id, "ID"));
+            (without_ids, received(&service, 0))
         });
-        prop_assert_eq!(whole.0.matches("250 2.0.0 Saved").count(), whole.1.len());
+        prop_assert_eq!(whole.0.matches("250 2.0.0 ID Saved").count(), whole.1.len());
         prop_assert_eq!(whole, split);
     }
 }

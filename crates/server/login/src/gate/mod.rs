@@ -1,6 +1,7 @@
 //! One connection's way in: where it comes from, and the seat that it takes. `proof` judges its claims.
 
 mod proof;
+mod recording;
 #[cfg(test)]
 mod tests;
 
@@ -50,6 +51,8 @@ pub struct Visitor<Service> {
     peer: IpAddr,
     /// For whom a trusted peer speaks.
     named: Option<IpAddr>,
+    protocol: &'static str,
+    app: Option<Box<str>>,
     standing: Standing,
     master: Master,
     expiry: Option<Instant>,
@@ -124,6 +127,11 @@ impl<Service: MailService> Gate<Service> {
             gate: self.clone(),
             peer,
             named: None,
+            protocol: match standing {
+                Standing::MailServer => "smtp",
+                _ => "imap",
+            },
+            app: None,
             standing,
             master: Master::default(),
             expiry: None,
@@ -132,6 +140,11 @@ impl<Service: MailService> Gate<Service> {
 }
 
 impl<Service> Visitor<Service> {
+    /// For the events, if it is not IMAP.
+    pub fn set_protocol(&mut self, protocol: &'static str) {
+        self.protocol = protocol;
+    }
+
     pub fn master(&self) -> Master {
         self.master.clone()
     }
@@ -166,10 +179,10 @@ impl<Service> Visitor<Service> {
     }
 }
 
-impl<Service: MailService> Login for Visitor<Service> {
-    async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
+impl<Service: MailService> Visitor<Service> {
+    async fn enter(&mut self, claim: Claim, known: &mut Option<Address>) -> Result<Holder, Denial> {
         let (gate, client, began) = (&self.gate, self.client(), Instant::now());
-        let outcome = gate.check(client, claim).await;
+        let outcome = gate.check(client, claim, known).await;
         if outcome.is_err() && gate.delays_failures {
             sleep_until(began + FAILURE_TIME).await;
         }
@@ -192,6 +205,28 @@ impl<Service: MailService> Login for Visitor<Service> {
             self.master.get_or_init(|| master);
         }
         Ok(holder)
+    }
+}
+
+impl<Service: MailService> Login for Visitor<Service> {
+    async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
+        let mut attempt = recording::Attempt::begin(&claim);
+        let result = self.enter(claim, &mut attempt.known).await;
+        attempt.record(&self.describe_client(), &result);
+        result
+    }
+
+    fn name_app(&mut self, app: Box<str>) {
+        self.app = Some(app);
+    }
+
+    fn describe_client(&self) -> candor_events::Client {
+        candor_events::Client {
+            protocol: self.protocol,
+            address: Some(self.named.unwrap_or(self.peer).to_canonical()),
+            app: self.app.clone(),
+            master: self.master.get().map(|it| it.0.as_str().into()),
+        }
     }
 
     fn expiry(&self) -> Option<Instant> {

@@ -37,7 +37,13 @@ pub(super) struct Entry {
 }
 
 impl<Service: MailService> Gate<Service> {
-    pub(super) async fn check(&self, client: Client, claim: Claim) -> Result<Entry, Denial> {
+    /// `known` is given the claim's account, if there is one.
+    pub(super) async fn check(
+        &self,
+        client: Client,
+        claim: Claim,
+        known: &mut Option<Address>,
+    ) -> Result<Entry, Denial> {
         let (account, password, acting_as) = match claim {
             Claim::Token { account, token } => {
                 return self.check_token(client, account, &token).await;
@@ -50,6 +56,7 @@ impl<Service: MailService> Gate<Service> {
         };
         // First, so that no credit is held while a database fails over.
         let found = self.find(&account).await?;
+        *known = found.is_some().then(|| account.clone());
         let proof = self
             .judge(client, &account, &password, found.as_ref())
             .await;

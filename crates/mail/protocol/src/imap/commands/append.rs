@@ -1,6 +1,7 @@
 //! APPEND, of one message or of several at once (RFC 3502).
 
 use bytes::Bytes;
+use candor_events::{Kind, Uids};
 use candor_mail::{InternalDate, MAX_BATCH_BYTES, Refusal};
 use candor_mime::Encoder;
 
@@ -34,6 +35,7 @@ pub async fn append(
         date: message.date.unwrap_or(now),
         watch: view.as_deref().map(View::watch),
     };
+    let folder = &target.folder.clone();
     let mut intake = Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
     let mut next = receive(connection, &message, &mut intake).await?;
     let (result, count) = if next.is_none() {
@@ -58,6 +60,8 @@ pub async fn append(
         let count = batch.count() as u32;
         (connection.keep_alive(batch.finish()).await, count)
     };
+    let uids = (result.as_ref().ok()).map(|it| Uids::adjacent(it.uid.0, count.into()));
+    user.record(Kind::Append { folder, uids }, result.as_ref().err());
     let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
     if let (Some(view), Some(news)) = (view, saved.news) {
         view.absorb(news, &mut connection.out);

@@ -69,6 +69,7 @@ pub async fn select(
     }
     // Last, so that a client that is cut off can't have it without the changes up to it.
     connection.out.highest_modseq(folder.highest_modseq);
+    connection.selected_name = folder.name.as_str().into();
     view.is_opening = false;
     *selected = Some(view);
     Ok(Done::With(match command.is_read_only {

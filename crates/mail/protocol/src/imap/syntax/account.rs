@@ -34,13 +34,14 @@ pub fn authenticate(cursor: &mut Cursor) -> Parsed<Credentials> {
     Ok(Credentials::Sasl(mechanism, response))
 }
 
-/// Gives the address of the peer's own client, if it names one. The rest is checked and dropped.
-pub fn id(cursor: &mut Cursor) -> Parsed<Option<IpAddr>> {
+/// Gives the address of the peer's own client, and the app's name and version. The rest is checked and dropped.
+pub fn id(cursor: &mut Cursor) -> Parsed<(Option<IpAddr>, Option<Box<str>>)> {
     cursor.space()?;
     if cursor.eat_text("NIL") || cursor.eat_text("()") {
-        return Ok(None);
+        return Ok((None, None));
     }
     let (mut fields, mut client) = (0, None);
+    let mut app = [Vec::new(), Vec::new()];
     cursor.each_in_list(|cursor| {
         fields += 1;
         let name = cursor.string()?;
@@ -49,6 +50,12 @@ pub fn id(cursor: &mut Cursor) -> Parsed<Option<IpAddr>> {
         if name.eq_ignore_ascii_case(b"x-originating-ip") {
             client = str::from_utf8(&value).ok().and_then(|it| it.parse().ok());
         }
+        if let Some(at) = [&b"name"[..], b"version"]
+            .iter()
+            .position(|it| name.eq_ignore_ascii_case(it))
+        {
+            app[at] = value.to_vec();
+        }
         let fits = fields <= MAX_ID_FIELDS
             && name.len() <= MAX_ID_NAME_BYTES
             && value.len() <= MAX_ID_VALUE_BYTES;
@@ -56,7 +63,9 @@ pub fn id(cursor: &mut Cursor) -> Parsed<Option<IpAddr>> {
             "ID takes 30 fields, with names of 30 bytes and values of 1024",
         ))
     })?;
-    Ok(client)
+    let app = app.join(&b' ');
+    let app = candor_events::clipped(app.trim_ascii());
+    Ok((client, (!app.is_empty()).then(|| app.into())))
 }
 
 pub fn set_quota(cursor: &mut Cursor) -> Parsed<QuotaCommand> {

@@ -16,8 +16,8 @@ pub enum Command {
     Noop,
     Logout,
     StartTls,
-    /// With the client for whom the peer says that it speaks.
-    Id(Option<std::net::IpAddr>),
+    /// With the client for whom the peer says that it speaks, and its app.
+    Id((Option<std::net::IpAddr>, Option<Box<str>>)),
     Login(Credentials),
     Quota(QuotaCommand),
     List(List),

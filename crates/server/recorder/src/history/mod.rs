@@ -1,0 +1,239 @@
+//! The events of one node, on its disk: `journal/event-history.md`.
+
+mod files;
+mod line;
+mod open_file;
+mod sealed;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use candor_events::{Queue, format_time};
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{GATHERING_TIME, IDLE_WAKE_INTERVAL};
+pub use files::Bounds;
+use files::{Files, unless_absent};
+use line::{Line, key_of};
+use sealed::{SealedFile, is_garbled};
+
+const MAX_EXTRACT_BYTES: usize = 512 << 10;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
+
+pub struct EventHistory {
+    queue: Arc<Queue>,
+    may_store: Box<dyn Fn() -> bool + Send + Sync>,
+    files: Mutex<Files>,
+    /// Held for one sealed file at a time, so that no search meets a block that is half erased.
+    sealed_turn: Mutex<()>,
+    next_pruning: Mutex<Instant>,
+    is_failing: AtomicBool,
+}
+
+/// Times are as [`format_time`] spells them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Search {
+    /// Without one, the events that name no account.
+    pub account: Option<String>,
+    pub event: Option<String>,
+    pub since: Option<String>,
+    pub before: Option<String>,
+    pub contains: Option<String>,
+    pub limit: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Extract {
+    /// Newest first.
+    pub lines: Vec<String>,
+    /// There are older ones too.
+    pub more: bool,
+    /// Lines, blocks and files that the disk has spoilt. They may have been any account's.
+    pub garbled: u64,
+    /// Events of any account that could not be stored, since the node started.
+    pub dropped: u64,
+    #[serde(skip)]
+    bytes: usize,
+}
+
+fn now_ms() -> u64 {
+    Timestamp::now().as_millisecond().max(0) as u64
+}
+
+impl EventHistory {
+    pub fn new(
+        folder: PathBuf,
+        bounds: Bounds,
+        queue: Arc<Queue>,
+        may_store: Box<dyn Fn() -> bool + Send + Sync>,
+    ) -> Self {
+        Self {
+            queue,
+            may_store,
+            files: Mutex::new(Files::new(folder, bounds)),
+            sealed_turn: Mutex::default(),
+            next_pruning: Mutex::new(Instant::now()),
+            is_failing: AtomicBool::new(false),
+        }
+    }
+
+    /// One round of the history's thread.
+    pub(crate) fn work(&self) {
+        let mut next_pruning = self.next_pruning.lock();
+        if Instant::now() >= *next_pruning {
+            *next_pruning = Instant::now() + IDLE_WAKE_INTERVAL;
+            if let Err(error) = self.files.lock().prune(now_ms()) {
+                tracing::warn!(%error, "old events could not be deleted; trying again later");
+            }
+        }
+        self.queue.wait(IDLE_WAKE_INTERVAL, GATHERING_TIME);
+        let stored = self.store_waiting(&mut self.files.lock());
+        let was_failing = self.is_failing.swap(stored.is_err(), Ordering::Relaxed);
+        if let Err(error) = stored {
+            if !was_failing {
+                tracing::warn!(%error, "events are left out of the history. Mail is not affected");
+            }
+            std::thread::sleep(PAUSE_AFTER_ERROR);
+        }
+    }
+
+    fn store_waiting(&self, files: &mut Files) -> io::Result<()> {
+        let batch = self.queue.take();
+        let stored = match batch.events > 0 && (self.may_store)() {
+            true => files.append(&batch.text, now_ms()),
+            false => Ok(()),
+        };
+        self.queue.settle(batch.events, stored.is_ok());
+        stored
+    }
+
+    /// It sees every event that was recorded before the call. It waits for the disk.
+    pub fn search(&self, search: &Search) -> io::Result<Extract> {
+        let mut files = self.files.lock();
+        // A failure is counted.
+        _ = self.store_waiting(&mut files);
+        let [open, mut sealed] = files.list()?;
+        let newest: Vec<_> = open.iter().map(fs::read).collect::<Result<_, _>>()?;
+        let mut extract = Extract {
+            garbled: files.garbled,
+            dropped: self.queue.dropped(),
+            ..Extract::default()
+        };
+        drop(files);
+        // A crash can leave a file in both forms.
+        sealed.retain(|it| open.iter().all(|open| open.file_stem() != it.file_stem()));
+
+        let account = line::spell(search.account.as_deref());
+        let quoted = line::spell(Some(search.contains.as_deref().unwrap_or_default()));
+        let words = memchr::memmem::Finder::new(&quoted[1..quoted.len() - 1]);
+        let is_wanted = |line: &Line| {
+            line.account == account
+                && search
+                    .event
+                    .as_ref()
+                    .is_none_or(|it| line.event == it.as_bytes())
+                && search
+                    .since
+                    .as_ref()
+                    .is_none_or(|it| line.time >= it.as_bytes())
+                && search
+                    .before
+                    .as_ref()
+                    .is_none_or(|it| line.time < it.as_bytes())
+                && words.find(line.text).is_some()
+        };
+        for stored in &newest {
+            let lines =
+                open_file::decode(stored).inspect(|it| extract.garbled += u64::from(it.is_none()));
+            let lines = Vec::from_iter(lines.flatten().filter(is_wanted));
+            extract.add(&lines, search.limit);
+        }
+        for path in &sealed {
+            if extract.more {
+                break;
+            }
+            let (text, garbled) = unless_absent(self.read_sealed(path, key_of(&account)))?;
+            extract.garbled += garbled;
+            let lines = line::split(&text).filter_map(Line::parse).filter(is_wanted);
+            extract.add(&Vec::from_iter(lines), search.limit);
+        }
+        Ok(extract)
+    }
+
+    /// The blocks that may have that key, and how many of them are garbled.
+    fn read_sealed(&self, path: &Path, key: u64) -> io::Result<(Vec<u8>, u64)> {
+        let _turn = self.sealed_turn.lock();
+        let file = match SealedFile::open(path, false) {
+            Err(error) if is_garbled(&error) => return Ok((Vec::new(), 1)),
+            file => file?,
+        };
+        let (mut text, mut garbled) = (Vec::new(), 0);
+        for block in file.blocks.iter().filter(|it| it.keys.contains(&key)) {
+            match file.read(block) {
+                Err(error) if is_garbled(&error) => garbled += 1,
+                more => text.extend(more?),
+            }
+        }
+        Ok((text, garbled))
+    }
+
+    /// Overwrites each account's events up to its time, but for what operators did. It waits for the disk.
+    pub fn erase(&self, accounts: &[(String, Timestamp)]) -> io::Result<()> {
+        let mut ends = BTreeMap::<_, String>::new();
+        for (account, time) in accounts {
+            let end = ends.entry(line::spell(Some(account))).or_default();
+            *end = format_time(*time).to_string().max(end.clone());
+        }
+        let keys = BTreeSet::from_iter(ends.keys().map(|it| key_of(it)));
+        let is_doomed = |line: &Line| {
+            line.event != b"admin"
+                && ends
+                    .get(line.account)
+                    .is_some_and(|it| line.time <= it.as_bytes())
+        };
+        let mut files = self.files.lock();
+        _ = self.store_waiting(&mut files);
+        files.remove_unfinished()?;
+        let [open, sealed] = files.list()?;
+        open.iter()
+            .try_for_each(|path| open_file::erase(path, is_doomed))?;
+        drop(files);
+        let erase_in = |path: &Path| {
+            let _turn = self.sealed_turn.lock();
+            let file = match SealedFile::open(path, true) {
+                Err(error) if is_garbled(&error) => return fs::remove_file(path),
+                file => file?,
+            };
+            let mut blocks = file
+                .blocks
+                .iter()
+                .filter(|it| keys.range(it.keys.clone()).next().is_some());
+            blocks.try_for_each(|block| file.erase(block, is_doomed))
+        };
+        sealed
+            .iter()
+            .try_for_each(|path| unless_absent(erase_in(path)))
+    }
+}
+
+impl Extract {
+    /// `lines` are older than those that it has, and their oldest is first.
+    fn add(&mut self, lines: &[Line], limit: usize) {
+        for line in lines.iter().rev() {
+            self.more = self.lines.len() >= limit || self.bytes >= MAX_EXTRACT_BYTES;
+            if self.more {
+                return;
+            }
+            self.bytes += line.text.len();
+            self.lines.push(String::from_utf8_lossy(line.text).into());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Takes a node's events to its log, its history and a webhook.
+//!
+//! Each has a queue and a thread of its own, so one that stalls holds up neither mail nor the others.
+
+pub mod history;
+mod settings;
+mod webhook;
+
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use candor_events::{Queue, Subscriber};
+
+use history::{Bounds, EventHistory};
+pub use settings::{Settings, WebhookSettings};
+use webhook::Webhook;
+
+/// About 14,000 events.
+const QUEUE_BYTES: usize = 4 << 20;
+/// A kill loses the events of so long.
+const GATHERING_TIME: Duration = Duration::from_millis(100);
+const IDLE_WAKE_INTERVAL: Duration = Duration::from_secs(600);
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+const HISTORY_FOLDER: &str = "events";
+
+#[derive(Clone)]
+pub struct Recorder {
+    /// By the name of what they feed.
+    pub queues: Vec<(&'static str, Arc<Queue>)>,
+    pub history: Arc<EventHistory>,
+}
+
+impl Recorder {
+    /// Call it once, inside the runtime. The history takes events only while `may_store` says so.
+    pub fn start(
+        node: u32,
+        data_folder: &Path,
+        settings: &Settings,
+        may_store: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> anyhow::Result<Self> {
+        let new_queue = || Arc::new(Queue::new(QUEUE_BYTES));
+        let (mut queues, mut subscribers) = (Vec::new(), Vec::new());
+        let mut subscribe = |name, queue: &Arc<Queue>, kinds| {
+            queues.push((name, queue.clone()));
+            subscribers.push(Subscriber {
+                queue: queue.clone(),
+                kinds,
+            });
+        };
+        if settings.log {
+            let queue = new_queue();
+            subscribe("log", &queue, None);
+            repeat("events-log", move || write_to_log(&queue))?;
+        }
+        if let Some(settings) = &settings.webhook {
+            let (webhook, queue) = (
+                Webhook::new(settings).context("[events.webhook]")?,
+                new_queue(),
+            );
+            subscribe("webhook", &queue, settings.events.clone());
+            repeat("events-webhook", move || webhook.send_from(&queue))?;
+        }
+        // Even one that is switched off runs, to delete what it has from before.
+        let (queue, folder) = (new_queue(), data_folder.join(HISTORY_FOLDER));
+        if settings.history_mib > 0 {
+            subscribe("history", &queue, None);
+        }
+        let bounds = Bounds {
+            bytes: settings.history_mib << 20,
+            age: Duration::from_hours(24 * settings.history_days),
+        };
+        let history = Arc::new(EventHistory::new(
+            folder,
+            bounds,
+            queue,
+            Box::new(may_store),
+        ));
+        let writer = history.clone();
+        repeat("events-history", move || writer.work())?;
+        candor_events::subscribe(node, subscribers);
+        Ok(Self { queues, history })
+    }
+
+    /// Call it before the runtime ends.
+    pub fn drain(&self) {
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        (self.queues.iter()).for_each(|(_, queue)| queue.drain(deadline));
+    }
+}
+
+fn repeat(name: &str, work: impl Fn() + Send + 'static) -> std::io::Result<()> {
+    let thread = std::thread::Builder::new().name(name.into());
+    thread
+        .spawn(move || {
+            loop {
+                work()
+            }
+        })
+        .map(drop)
+}
+
+fn write_to_log(queue: &Queue) {
+    queue.wait(IDLE_WAKE_INTERVAL, GATHERING_TIME);
+    let batch = queue.take();
+    let written = std::io::stderr().lock().write_all(&batch.text);
+    queue.settle(batch.events, written.is_ok());
+}
