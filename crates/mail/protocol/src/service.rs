@@ -141,7 +141,7 @@ pub trait Login: Send + Sync + 'static {
     fn name_client(&mut self, _client: Option<IpAddr>) {}
 
     /// What the client calls itself, for the events.
-    fn name_app(&mut self, _app: Box<str>) {}
+    fn name_app(&mut self, _app: &str) {}
 
     /// The client, as events name it.
     fn describe_client(&self) -> Client {

@@ -121,6 +121,7 @@ impl<'a> Mailbox<'a> {
                 last_folder: listing.inbox,
                 last_stored: StoredId(0),
                 has_long_change: false,
+                last_login_day: 0,
             },
         };
         Ok(Self {

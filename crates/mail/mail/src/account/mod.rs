@@ -7,6 +7,7 @@ pub(crate) mod disk_space;
 pub(crate) mod doubt;
 pub(crate) mod former;
 pub(crate) mod graveyard;
+mod last_login;
 pub(crate) mod limits;
 pub(crate) mod mailbox;
 pub(crate) mod scripts;

@@ -101,6 +101,10 @@ pub enum Answer {
     /// The message's UID in each of its folders.
     Filed(Vec<Uid>),
     Expunged(UidSet),
+    /// Zero if none is known.
+    LastLogin {
+        unix_day: u32,
+    },
 }
 
 /// What has become of an account that existed at some time.

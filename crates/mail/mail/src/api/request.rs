@@ -152,6 +152,8 @@ pub enum Query {
     },
     /// `Converting`: whether the database's mailboxes are being converted to its level.
     Converting,
+    /// `LastLogin`. From level 4 on.
+    LastLogin,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -277,6 +279,8 @@ pub enum Change {
         kind: Bytes,
         summary: Summary,
     },
+    /// `Done`. From level 4 on. A later day that is saved already stays.
+    NoteLogin { unix_day: u32 },
 }
 
 pub const MAX_FLAG_CHANGES: usize = 64;
@@ -332,6 +336,7 @@ impl Change {
             | Self::Append { .. }
             | Self::File { .. }
             | Self::NoteStandIn { .. }
+            | Self::NoteLogin { .. }
             | Self::SaveSummary { .. }
             | Self::AppendBatch { .. } => false,
         }

@@ -98,6 +98,7 @@ pub(crate) fn query(
         Query::Level => Answer::Level(level::of(pages)?),
         Query::Converting => Answer::Converting(conversion::under_way(pages)?.is_some()),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
+        Query::LastLogin => open(pages)?.last_login(),
         Query::Usage => {
             let Header {
                 messages, bytes, ..
@@ -368,6 +369,7 @@ fn apply(
             return begin(pages, mailbox, task);
         }
         Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
+        Change::NoteLogin { unix_day } => open(pages)?.note_login(pages, *unix_day)?,
         Change::NoteStandIn { gone, name } => open(pages)?.note_stand_in(pages, *gone, name)?,
         Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
         Change::Upload {

@@ -39,6 +39,8 @@ record! {
         7 => last_folder: FolderId,
         8 => last_stored: StoredId,
         9 => has_long_change: bool,
+        /// In days since 1970.
+        15 => last_login_day: u32,
     }
 
     /// The size of a list of names.

@@ -216,6 +216,7 @@ layouts! {
         last_folder: FolderId(from.take()?),
         last_stored: StoredId(from.take()?),
         has_long_change: from.take()?,
+        last_login_day: 0,
     };
     Named = |from| Self { id: FolderId(from.take()?), uses: Uses(from.take()?) };
     FolderState = |from| Self {

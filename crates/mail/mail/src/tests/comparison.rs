@@ -57,6 +57,11 @@ struct World<'r> {
 
 #[test]
 fn the_pages_agree_with_a_plain_model() {
+    compare_at(crate::LEVEL);
+}
+
+#[test]
+fn those_of_level_3_do_too() {
     compare_at(3);
 }
 
@@ -321,7 +326,14 @@ impl<'r> World<'r> {
     }
 
     fn make(&mut self, person: usize, change: Change, uploaded: &[u8]) {
-        let expected = self.accounts[person].apply(&change, uploaded);
+        let level = self
+            .lone
+            .read(|pages| crate::schema::level::of(pages))
+            .unwrap();
+        let expected = match self.accounts[person].apply(&change, uploaded) {
+            Ok(Answer::Expunged(_)) if level < crate::schema::UID_ANSWERS_LEVEL => Ok(Answer::Done),
+            expected => expected,
+        };
         let mut call = (self.lone).new_call(PEOPLE[person], Operation::Change(change));
         call.id.origin = NodeId(1);
         (call.id.number, call.id.settled_below) = (self.sent.len() as u64, self.settled_below);

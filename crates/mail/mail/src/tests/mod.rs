@@ -12,6 +12,7 @@ mod forged;
 mod handovers;
 pub(crate) mod hidden;
 mod hierarchy;
+mod last_login;
 mod limits;
 mod long_changes;
 mod messages;

@@ -286,7 +286,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                     self.login.name_client(client);
                 }
                 if let Some(app) = app {
-                    self.login.name_app(app);
+                    self.login.name_app(&app);
                     if let Some(user) = &mut self.user {
                         user.client = self.login.describe_client().into();
                     }

@@ -216,8 +216,8 @@ impl<Service: MailService> Login for Visitor<Service> {
         result
     }
 
-    fn name_app(&mut self, app: Box<str>) {
-        self.app = Some(app);
+    fn name_app(&mut self, app: &str) {
+        self.app = Some(app.into());
     }
 
     fn describe_client(&self) -> candor_events::Client {
