@@ -18,6 +18,7 @@ mod quarantine;
 mod request;
 mod schema;
 mod summaries;
+mod tails;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]

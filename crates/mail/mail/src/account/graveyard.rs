@@ -11,6 +11,7 @@
 //! 17             see `stamping`
 //! 21 and 22      see `outbox::schedule`
 //! 30             see `folder::conversion`
+//! 31 and 32      see `tails::worklist`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

@@ -10,6 +10,7 @@ mod late_changes;
 mod leeway;
 mod load;
 mod long_waits;
+mod packer;
 mod shares;
 mod sizes;
 mod slots;

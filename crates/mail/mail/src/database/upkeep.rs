@@ -1,5 +1,5 @@
-//! The active's own jobs: freeing and blanking space, converting mailboxes, saving claims of \Recent,
-//! and quarantine.
+//! The active's own jobs: freeing and blanking space, converting mailboxes, packing tails, saving
+//! claims of \Recent, and quarantine.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use candor_tree::space::erase::FreeWatcher;
 
 use super::converter::Converter;
 use super::eraser::Eraser;
+use super::packer::Packer;
 use super::{Clock, Database, Output};
 use crate::account::graveyard;
 use crate::folder::conversion;
@@ -33,11 +34,13 @@ pub(super) struct Upkeep {
     expiry_checked: Duration,
     eraser: Eraser,
     converter: Converter,
+    packer: Packer,
     /// As tidying last saw it.
     next_redirect_unix_seconds: Option<u64>,
     tidy: Option<OwnJob>,
     erasing: Option<OwnJob>,
     converting: Option<OwnJob>,
+    packing: Option<OwnJob>,
     claims: Option<OwnJob>,
     quarantine: Option<OwnJob>,
 }
@@ -61,7 +64,10 @@ impl Upkeep {
     }
 
     pub fn wants_ticks(&self, served: Duration) -> bool {
-        self.converter.is_due_soon(served) || self.wants_tidying || self.eraser.has_work()
+        self.converter.is_due_soon(served)
+            || self.wants_tidying
+            || self.eraser.has_work()
+            || self.packer.has_work(served)
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
@@ -73,6 +79,7 @@ impl Upkeep {
             self.tidy,
             self.erasing,
             self.converting,
+            self.packing,
             self.claims,
             self.quarantine,
         ]
@@ -145,6 +152,13 @@ impl Database {
         {
             self.upkeep.converting = Some(self.start_own_job());
         }
+        self.upkeep.packer.note_log_end(self.log_end());
+        if self.upkeep.packing.is_none()
+            && self.upkeep.packer.is_step_due(self.served.elapsed())
+            && self.quarantine.is_loaded()
+        {
+            self.upkeep.packing = Some(self.start_own_job());
+        }
         if self.upkeep.erasing.is_none() && self.upkeep.eraser.is_step_due(self.served.elapsed()) {
             self.upkeep.erasing = Some(self.start_own_job());
         }
@@ -199,6 +213,9 @@ impl Database {
         } else if self.upkeep.converting.is_some_and(|job| job.id == id) {
             self.upkeep.converting = self.run_converter(id);
             self.upkeep.converting
+        } else if self.upkeep.packing.is_some_and(|job| job.id == id) {
+            self.upkeep.packing = self.run_packer(id, now);
+            self.upkeep.packing
         } else if self.upkeep.claims.is_some_and(|job| job.id == id) {
             self.upkeep.claims = self.save_claims(id);
             self.upkeep.claims
@@ -222,6 +239,7 @@ impl Database {
             if let Some(walk) = unless_damaged(conversion::under_way(pages))? {
                 self.upkeep.converter.is_under_way = walk.is_some();
             }
+            (self.upkeep.packer).look_at_lists(pages, self.served.elapsed())?;
             let frees_accounts = graveyard::has_graves(pages)?;
             let mut pages = FreeWatcher::new(pages);
             let progress = request::tidy(&mut pages, time, &is_held)?;
@@ -268,6 +286,8 @@ impl Database {
     /// `None` if the job has ended.
     fn run_converter(&mut self, id: JobId) -> Option<OwnJob> {
         let (job, served) = ((&mut self.replica, id), self.served.elapsed());
+        // Tidying finds the work that a step has listed.
+        self.upkeep.wants_tidying = true;
         match (self.upkeep.converter).step(job, &self.quarantine, self.stride, served) {
             Err(Stop::Interrupted(Interrupt::Wait)) => return Some(OwnJob::new(id, None)),
             Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
@@ -277,6 +297,26 @@ impl Database {
             _ => {}
         }
         None
+    }
+
+    /// `None` if the job has ended.
+    fn run_packer(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
+        let (start, times) = (self.log_end(), (self.time(now), self.served.elapsed()));
+        let (packer, job) = (&mut self.upkeep.packer, (&mut self.replica, id));
+        match packer.step(job, &self.quarantine, self.stride, times) {
+            Ok(()) if packer.is_step_due(times.1) => match self.log_end() {
+                end if end > start => self.awaiting_commit.push_back((end, id)),
+                _ => self.ready.push_back(id),
+            },
+            Err(Stop::Interrupted(Interrupt::Wait)) => {}
+            Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
+                let problem = format!("packing tails: {stop}");
+                self.outputs.push_back(Output::Broken(problem));
+                return None;
+            }
+            _ => return None,
+        }
+        Some(OwnJob::new(id, None))
     }
 
     /// Each has its own transaction, so that one mailbox's trouble holds up no other's claim.

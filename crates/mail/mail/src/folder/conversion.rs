@@ -1,4 +1,5 @@
-//! Gives the folders of lower levels their runs of flags, and their trees a head. No client can tell.
+//! Gives the folders of lower levels their runs of flags, and their trees a head, and lists their
+//! accounts for the packing of tails. No client can tell.
 //!
 //! | a folder's state | readers use | changes keep up |
 //! |---|---|---|
@@ -25,12 +26,15 @@ use crate::request::receipts;
 use crate::schema::keys::{self, ChangeList};
 use crate::schema::{CHUNK_UIDS, Conversion, FlagChunk, FolderState, Intent, RunFlags, Task};
 use crate::schema::{level, records};
+use crate::tails::worklist;
 use crate::{Address, FolderId, Uid};
 
 /// In the graveyard, during the walk.
 const KEY: &[u8] = &[30];
 /// Among the receipts, until the walk has ended. If they are lost so is the level, which then rises again.
 const UNFINISHED: &[u8] = &[30];
+/// Its value once a walk has begun since it was set. Before that it is empty.
+const BEGUN: &[u8] = &[1];
 const UNFINISHED_MARK_LEVEL: u64 = 4;
 /// Keys of the index that go together. They fill less than a leaf.
 const INDEX_KEYS: usize = 256;
@@ -57,6 +61,14 @@ pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
         true => records::put(pages, TREE, KEY, &Conversion::default()),
         false => Ok(()),
     }
+}
+
+/// For when a list of accounts in the graveyard may lack some.
+pub(crate) fn mark_unfinished(pages: &mut dyn WritePages) -> Result<()> {
+    if unless_damaged(level::allows(pages, UNFINISHED_MARK_LEVEL))? == Some(true) {
+        receipts::TREE.put(pages, UNFINISHED, &[])?;
+    }
+    Ok(())
 }
 
 /// For the tree of an account that has come from another database.
@@ -104,6 +116,10 @@ pub(crate) fn step(
         return Ok(Progress::More);
     }
     disk_space::require_for_entries(pages, STEP_BYTES)?;
+    if let Some([]) = receipts::TREE.get(pages, UNFINISHED)? {
+        receipts::TREE.put(pages, UNFINISHED, BEGUN)?;
+        walk = Conversion::default();
+    }
     if TREE.get(pages, KEY)?.is_none() {
         stamping::begin_again(pages)?;
     }
@@ -129,6 +145,7 @@ pub(crate) fn step(
                 walk.within = Some((address, folder));
                 break;
             }
+            worklist::note_unknown(pages, &address, Tree::at(root))?;
             pages.charge(ACCOUNT_WORK);
         }
         walk.after = Some(address);

@@ -109,6 +109,7 @@ fn adopt(
         let root = (listing.root).ok_or_else(|| Stop::invalid("its rows have not been copied"))?;
         let tree = Tree::at(root);
         crate::folder::conversion::note_arrival(pages, tree)?;
+        crate::tails::worklist::note_unknown(pages, address, tree)?;
         for key in &head.drafts {
             Value::new(tree, key).reopen(pages, now.stamp())?;
         }

@@ -82,6 +82,10 @@ fn check_stored(
     };
     let structure = length(&keys::stored(id, Part::Structure))?;
     let mut packed = length(&keys::stored(id, Part::LastPiece))?;
+    if let Some(tail) = &stored.tail {
+        ensure!(tail.from == packed, "a tail follows its last piece", id.0);
+        packed += tail.length();
+    }
     if let Some((upload, _)) = stored.uploaded {
         packed += length(&keys::upload(upload))?;
     }

@@ -15,6 +15,7 @@ macro_rules! ensure {
 mod bodies;
 mod flag_runs;
 mod folders;
+mod tails;
 
 use std::collections::BTreeSet;
 
@@ -175,6 +176,7 @@ fn check_mailbox(
         entries.push(records::require::<Hidden>(pages, tree, &key)?.entry);
     }
     bodies::check(pages, &mailbox, task.as_ref(), &entries)?;
+    tails::check(pages, address, tree)?;
     match leaks {
         Leaks::Forbidden => bodies::check_values_are_used(pages, tree, drafts),
         Leaks::Allowed => Ok(()),

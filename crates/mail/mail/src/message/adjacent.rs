@@ -11,6 +11,7 @@ use crate::job::{Result, Stop};
 use crate::message::stored;
 use crate::schema::keys::{self, Part};
 use crate::schema::{StoredId, StoredMessage, records};
+use crate::tails;
 
 /// They may fill ten leaves.
 const MAX_SCANNED: usize = 32;
@@ -18,7 +19,7 @@ const MAX_SCANNED: usize = 32;
 /// A stored message that a scan has met.
 struct Met {
     id: StoredId,
-    /// Absent unless its keys and `body` are all that it has.
+    /// Absent unless its keys, its tail and `body` are all that it has.
     record: Option<StoredMessage>,
     body: Vec<PageId>,
 }
@@ -53,6 +54,8 @@ pub(crate) fn release(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> R
                     let bodies = Vec::from_iter(alike.iter().flat_map(|it| &it.body).copied());
                     value::free_body_pages(pages, &bodies)?;
                     _ = tree.delete_range(pages, keys::stored_range(first, last), usize::MAX)?;
+                    let records = alike.iter().flat_map(|it| &it.record);
+                    tails::release(pages, tree, records.flat_map(|it| &it.tail))?;
                 }
                 Some(record) if record.references > 1 => {
                     record.references -= 1;

@@ -11,6 +11,7 @@ use crate::job::stop::increase;
 use crate::job::{Result, Stop, Time};
 use crate::message::{flags, stored};
 use crate::schema::{Charge, Entry, level};
+use crate::tails::worklist;
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES,
@@ -54,6 +55,7 @@ impl Mailbox<'_> {
     ) -> Result<Entry> {
         self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
         stored::create(pages, self.tree()?, self.header.last_stored, message)?;
+        worklist::note_stored(pages, self.address, self.header.last_stored)?;
         Ok(Entry {
             modseq,
             flags,

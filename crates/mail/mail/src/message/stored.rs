@@ -14,7 +14,7 @@ use crate::job::{Result, Stop};
 use crate::message::uploads;
 use crate::schema::keys::{self, Part};
 use crate::schema::{Entry, StoredId, StoredMessage, records};
-use crate::{MAX_PREFIX_BYTES, NewMessage};
+use crate::{MAX_PREFIX_BYTES, NewMessage, tails};
 
 pub(crate) fn create(
     pages: &mut dyn WritePages,
@@ -30,6 +30,7 @@ pub(crate) fn create(
         prefix: message.prefix.clone(),
         uploaded: message.uploaded,
         blocks: message.blocks.clone(),
+        tail: None,
     };
     records::insert(pages, tree, &keys::stored(id, Part::Record), &stored)?;
     let key = keys::stored(id, Part::Structure);
@@ -59,7 +60,8 @@ pub(crate) fn release(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> R
     if let Some((upload, _)) = stored.uploaded {
         uploads::release(pages, tree, upload)?;
     }
-    records::delete(pages, tree, &key)
+    records::delete(pages, tree, &key)?;
+    tails::release(pages, tree, &stored.tail)
 }
 
 pub(crate) fn structure(
@@ -112,12 +114,13 @@ pub(crate) fn content(
         start = end;
     }
     let key = keys::stored(entry.stored, Part::LastPiece);
-    read_value(
-        pages,
-        Value::new(tree, &key),
-        within(start, u64::MAX),
-        &mut out,
-    )?;
+    let end = (stored.tail.as_ref()).map_or(u64::MAX, |tail| start.saturating_add(tail.from));
+    let own = read_value(pages, Value::new(tree, &key), within(start, end), &mut out);
+    // If those pages are not in memory, the tail's are loaded beside them.
+    let shared = (stored.tail.as_ref()).map_or(Ok(()), |tail| {
+        tails::read(pages, tree, tail, within(end, u64::MAX), &mut out)
+    });
+    own.and(shared)?;
     Ok(Packed {
         offset: span.offset,
         blocks: span.blocks,

@@ -13,8 +13,9 @@ use crate::quarantine::ledger;
 use crate::quarantine::owners::is_damaged;
 use crate::request::would_apply;
 use crate::schema::keys::{self, Part};
+use crate::schema::tails::{Tail, page_key};
 use crate::schema::{Entry, StoredMessage, records};
-use crate::{Call, Change, Owner, Refusal};
+use crate::{Call, Change, Owner, Refusal, tails};
 
 /// Their trees stay allocated. Nobody knows their addresses, so no recipient is called unknown, and
 /// later accounts keep clear of any UIDVALIDITY that they can have had.
@@ -71,7 +72,8 @@ impl Losses {
         let own = [Part::Structure, Part::LastPiece].map(|part| keys::stored(id, part));
         let (mut values, mut is_whole, mut may_return) = (Vec::new(), true, true);
         let upload = stored.uploaded.map(|it| keys::upload(it.0));
-        for key in own.iter().chain(&upload) {
+        let shared = Vec::from_iter(stored.tail.iter().flat_map(Tail::pages).map(page_key));
+        for key in own.iter().chain(&upload).chain(&shared) {
             let (mut chunks, mut lost) = (tree.forward(KeyRange::prefix(key)), Vec::new());
             while let Some(chunk) = chunks.next(pages)? {
                 let all = Value::new(tree, key).pages_of_chunk(chunk);
@@ -97,7 +99,9 @@ impl Losses {
     pub fn settle(self, pages: &mut dyn WritePages) -> Result<Vec<PageId>> {
         let mut released = Vec::new();
         for (tree, key, lost) in self.0 {
-            if tree.get(pages, &keys::record_of(&key))?.is_none() {
+            if tree.get(pages, &keys::record_of(&key))?.is_none()
+                || tails::is_unused_page(pages, Value::new(tree, &key))?
+            {
                 released.extend(lost);
             }
         }

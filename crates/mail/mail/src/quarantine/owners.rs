@@ -15,7 +15,7 @@ use crate::job::{Result, Stop};
 use crate::quarantine::ledger;
 use crate::request::receipts;
 use crate::schema::keys;
-use crate::{Address, Owner};
+use crate::{Address, Owner, tails};
 
 /// Few enough that no request notices the step.
 const STEP_LEAVES: usize = 32;
@@ -215,8 +215,8 @@ impl Walk {
         for (page, key) in bodies {
             // Otherwise it has been repaired, or freed and used again.
             if is_damaged(pages, page)? {
-                let is_discarded = Value::new(tree, &key).is_discarded(pages);
-                let owner = match unless_damaged(is_discarded.map_err(Stop::from))? {
+                let owner = match unless_damaged(waits_to_be_freed(pages, Value::new(tree, &key)))?
+                {
                     Some(true) => Owner::DeletedMail,
                     _ => place.owner(tree, &stretch),
                 };
@@ -256,6 +256,10 @@ impl Walk {
         self.stack.extend(listed.into_iter().flatten().rev());
         Ok(())
     }
+}
+
+fn waits_to_be_freed(pages: &mut dyn ReadPages, value: Value) -> Result<bool> {
+    Ok(tails::is_unused_page(pages, value)? || value.is_discarded(pages)?)
 }
 
 /// The key that parts two leaves may end within a letter.

@@ -6,6 +6,7 @@ use candor_store::{Interrupt, PageId, WritePages};
 use candor_tree::{Tree, space, value};
 
 use crate::account::graveyard;
+use crate::folder::conversion;
 use crate::job::Result;
 use crate::job::stop::unless_damaged;
 use crate::outbox::schedule;
@@ -70,6 +71,7 @@ pub(crate) fn cut_out(
     if *tree == graveyard::TREE {
         while cut(pages, graveyard::HIGHEST_FOLDER)? {}
         schedule::begin_rebuilding(pages)?;
+        conversion::mark_unfinished(pages)?;
         graveyard::make_up_for_loss(pages, unix_seconds)?;
     }
     Ok(true)

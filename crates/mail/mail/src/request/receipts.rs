@@ -11,7 +11,7 @@
 //! 6                                 the graveyard's highest FolderId, once more
 //! 7                                 the database's level: see `schema::level`
 //! 16                                the table of slots: see `handover::table`
-//! 30                                (empty) a conversion is unfinished: see `folder::conversion`
+//! 30                                a conversion is unfinished: see `folder::conversion`
 //! ```
 
 use candor_replica::NodeId;

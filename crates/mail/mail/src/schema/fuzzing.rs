@@ -19,7 +19,7 @@ pub fn read_as_every_record(bytes: &[u8]) -> usize {
         u64, Era, FolderId, Bytes, Vec<String>, Vec<(u32, u32)>, Vec<Run>, (Epoch, FolderId),
         Listing, Highest, Former, Owner, Header, Named, FolderState, StoredMessage, Scripts, Note,
         Past, Left, Intent, Advance, Entry, Queued, Receipt, crate::SlotTable, StandIn, Hidden,
-        summaries::StoredSummary,
+        summaries::StoredSummary, tails::Stream, tails::Fragment, tails::PageUsers,
         Served, FlagChunk, ChunkGroup, Holding, Conversion
     }
 }

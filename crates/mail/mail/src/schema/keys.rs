@@ -5,6 +5,7 @@
 //! ```text
 //! key                                value
 //! 0                                  Header
+//! 0, 1                               Stream: of the tails that share pages
 //! 1, name                            Named
 //! 2, folder u32                      FolderState
 //! 3, folder u32, mark u8, chunk u32  the UIDs of one chunk that have the mark
@@ -20,6 +21,9 @@
 //! 9, stored id u64, 1 or 2, ...      large values: its structure, and its last piece
 //! 10, upload id, 0                   how many stored messages use the upload
 //! 10, upload id, 1, ...              large value: the uploaded pieces
+//! 11, 0, page u64, 0                 PageUsers
+//! 11, 0, page u64, 1, ...            large value: one page of that stream
+//! 11, 1, offset u64                  Fragment: a gap in it
 //! 12, name                           (empty) a subscription
 //! 20                                 Scripts
 //! 20, name                           a script
@@ -40,7 +44,7 @@ use candor_tree::{Key, KeyRange, join};
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
 use crate::schema::records::SPILLED;
-use crate::schema::{StoredId, summaries};
+use crate::schema::{StoredId, summaries, tails};
 use crate::{FolderId, ModSeq, SEPARATOR, SendingId, Uid, UploadId};
 
 pub(crate) const HEADER: &[u8] = &[0];
@@ -329,6 +333,7 @@ pub(crate) fn value_of(key: &[u8]) -> Option<&[u8]> {
         (STORED, 10) | (UPLOAD, 18) | (SPILLED, _) | (summaries::SUMMARY, summaries::KEY_BYTES) => {
             Some(value)
         }
+        (tails::TAILS, tails::PAGE_KEY_BYTES) => Some(value),
         _ => None,
     }
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use candor_store::Epoch;
 
 use super::tagged::{fields, record, variants};
+use super::tails::Tail;
 use crate::{Block, Flags, FolderId, InternalDate, ModSeq, Phase, Scripts, TransferId};
 use crate::{Uid, UidValidity, UploadId, Uses};
 
@@ -126,6 +127,8 @@ record! {
         2 => prefix: Bytes,
         3 => uploaded: Option<(UploadId, u64)>,
         4 => blocks: Vec<Block>,
+        /// Level 4. Present once it lies in shared pages.
+        5 => tail: Option<Tail>,
     }
 
     /// What has become of a redirect or a vacation response.

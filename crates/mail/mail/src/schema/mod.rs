@@ -21,6 +21,7 @@ mod slots;
 mod stand_in;
 pub(crate) mod summaries;
 mod tagged;
+pub(crate) mod tails;
 mod tasks;
 #[cfg(test)]
 mod tests;

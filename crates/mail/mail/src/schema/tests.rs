@@ -87,6 +87,7 @@ fn the_fields_are_those_of_protocol_buffers() {
         prefix: text(1, 200),
         uploaded: None,
         blocks: vec![Block::plain(1), Block::plain(0)],
+        tail: None,
     };
     let theirs = Same {
         references: 300,

@@ -245,6 +245,7 @@ layouts! {
         prefix: from.bytes()?,
         uploaded: from.uploaded()?,
         blocks: from.blocks()?,
+        tail: None,
     };
     Scripts = |from| Self { names: from.take()?, active: from.take()? };
     Note = |from| Self { until_unix_seconds: from.take()?, cause: from.take()?, is_repeated: false };

@@ -8,7 +8,9 @@ use candor_tree::Progress;
 
 use crate::folder::recent::{Claims, Saving};
 use crate::job::Stop;
+use crate::job::meter::Meter;
 use crate::request;
+use crate::tails::worklist::Worklist;
 use crate::{Call, CallId, Era, Operation, Refusal, Reply, Request, Stride};
 
 const JOB: JobId = JobId(1);
@@ -139,6 +141,22 @@ impl Lone {
             .expect("tidying")
             == Progress::More
         {}
+        while self.pack() {}
+    }
+
+    /// One step for the first account that is listed. False if none is.
+    pub fn pack(&mut self) -> bool {
+        let stride = self.stride;
+        let step = |pages: &mut dyn WritePages| {
+            for list in [Worklist::Soon, Worklist::Later] {
+                if let Some(address) = list.next(pages, None)? {
+                    _ = list.step(&mut Meter::with_stride(pages, stride), &address)?;
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.write(step).expect("packing")
     }
 
     pub fn read<T>(

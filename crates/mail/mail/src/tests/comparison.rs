@@ -2,6 +2,7 @@
 
 mod converting;
 mod looking;
+mod packing;
 mod reshaping;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,7 @@ struct Reached {
     partial_news: u32,
     passings: u32,
     half_converted: u32,
+    packing_steps: u32,
 }
 
 struct World<'r> {

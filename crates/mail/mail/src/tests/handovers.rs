@@ -330,3 +330,16 @@ fn a_third_restore_to_before_a_move_raises_the_uid_validity() {
     let rose = source.validity(INBOX).0 > target.validity(INBOX).0;
     assert!(rose, "its UIDVALIDITY fell");
 }
+
+#[test]
+fn tails_stay_packed_and_the_target_closes_their_gaps() {
+    let (mut inbox, mut target) = (super::tails::Inbox::at(4), Lone::receiving());
+    inbox.deliver(96, 2100..14_000);
+    inbox.expunge((1..=96).step_by(2));
+    inbox.lone.copy_ann_to(&mut target);
+    assert!(target.allocated() < 64);
+    target.tidy();
+    assert!(target.allocated() < 36);
+    inbox.lone = target;
+    inbox.assert_whole();
+}

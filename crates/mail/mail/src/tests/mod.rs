@@ -25,6 +25,7 @@ mod saving_times;
 mod skips;
 mod space;
 pub(crate) mod support;
+mod tails;
 mod timelines;
 mod traffic;
 mod transfers;

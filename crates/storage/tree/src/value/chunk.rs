@@ -13,6 +13,7 @@ use candor_store::{PAYLOAD_BYTES, PageId, ReadPages, WritePages};
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::last_page::MAX_TAIL_BYTES;
 use super::{CHUNK_BYTES, INLINE_BYTES, Value};
 use crate::btree::{Cursor, Entry, Finder, Key, KeyRange, MAX_VALUE_BYTES, join};
 use crate::error::{Result, malformed};
@@ -83,6 +84,18 @@ impl Chunk {
     }
 }
 
+pub(super) fn encode_paged(length: usize, body: &[PageId]) -> Vec<u8> {
+    let mut stored = [&[PAGED], U32::new(length as u32).as_bytes()].concat();
+    for run in body.chunk_by(|a, b| a.0 + 1 == b.0) {
+        let extent = StoredExtent {
+            start: run[0].0.into(),
+            length: (run.len() as u16).into(),
+        };
+        stored.extend_from_slice(extent.as_bytes());
+    }
+    stored
+}
+
 /// For a caller that deletes the entries of finished values itself, in the same transaction.
 pub fn free_body_pages(pages: &mut (impl WritePages + ?Sized), body: &[PageId]) -> Result<()> {
     let runs = body.chunk_by(|a, b| a.0 + 1 == b.0);
@@ -113,7 +126,7 @@ impl Value<'_> {
         Ok(finder.get(pages, &self.chunk_key(0), inline)?.flatten())
     }
 
-    fn chunk_key(self, offset: u64) -> Key {
+    pub(super) fn chunk_key(self, offset: u64) -> Key {
         join(&[self.key, &offset.to_be_bytes()])
     }
 
@@ -150,20 +163,18 @@ impl Value<'_> {
         let stored = if bytes.len() <= INLINE_BYTES {
             [&[INLINE], bytes].concat()
         } else {
-            let mut stored = [&[PAGED], U32::new(bytes.len() as u32).as_bytes()].concat();
-            let mut pieces = bytes.chunks(PAYLOAD_BYTES);
+            // A tail's page may soon be freed by itself. So it takes any, and fills the holes that others leave.
+            let has_tail = (1..=MAX_TAIL_BYTES).contains(&(bytes.len() % PAYLOAD_BYTES));
+            let (mut pieces, mut body) = (bytes.chunks(PAYLOAD_BYTES), Vec::new());
             while pieces.len() > 0 {
-                let extent = space::allocate_run(pages, pieces.len() as u32)?;
+                let wanted = (pieces.len() - usize::from(has_tail)).max(1);
+                let extent = space::allocate_run(pages, wanted as u32)?;
                 for (page, piece) in extent.pages().zip(&mut pieces) {
                     pages.overwrite(page)?[..piece.len()].copy_from_slice(piece);
+                    body.push(page);
                 }
-                let extent = StoredExtent {
-                    start: extent.start.0.into(),
-                    length: (extent.length as u16).into(),
-                };
-                stored.extend_from_slice(extent.as_bytes());
             }
-            stored
+            encode_paged(bytes.len(), &body)
         };
         self.tree.put(pages, &self.chunk_key(offset), &stored)
     }

@@ -12,6 +12,7 @@
 mod chunk;
 mod copy;
 mod drafts;
+mod last_page;
 mod read;
 
 use candor_store::{PAYLOAD_BYTES, WritePages};

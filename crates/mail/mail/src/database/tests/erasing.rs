@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_replica::Input;
-use candor_store::PageId;
+use candor_store::{PAYLOAD_BYTES, PageId};
 
 use super::SECOND;
 use crate::database::eraser::{FIRST_ROUND_AFTER, REST_BETWEEN_ROUNDS};
@@ -123,7 +123,7 @@ fn a_page_that_new_mail_takes_before_its_turn_is_left_alone() {
     let others = pages_with(&mut trio, OTHER);
     trio.change(ANN, Change::DeleteAccount).unwrap();
     trio.run_for(SECOND);
-    (0..20).for_each(|_| deliver(&mut trio, BOB, OTHER, 600_000));
+    (0..20).for_each(|_| deliver(&mut trio, BOB, OTHER, 37 * PAYLOAD_BYTES));
     trio.run_for(10 * SECOND);
     assert_eq!(pages_with(&mut trio, PRIVATE), 0);
     assert!(pages_with(&mut trio, OTHER) >= others + 20 * 37);

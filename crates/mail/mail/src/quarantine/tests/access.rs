@@ -77,7 +77,7 @@ fn a_lost_leaf_is_cut_out_of_a_deleted_account_and_a_lost_page_under_it_is_forgo
     }
     let needle = NewMessage {
         structure: b"needle"[..].into(),
-        last_piece: vec![b'n'; BODY_BYTES].into(),
+        last_piece: vec![b'n'; candor_store::PAYLOAD_BYTES].into(),
         ..message(0)
     };
     trio.change(ANN, append(needle)).unwrap();

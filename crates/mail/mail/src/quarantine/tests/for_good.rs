@@ -4,9 +4,9 @@ use super::*;
 
 const GRAVEYARD: PageId = PageId(5);
 /// By then every copy has told the active that it has tried all it can.
-const AWAIT_DENIALS: Duration = Duration::from_secs(10);
+pub(super) const AWAIT_DENIALS: Duration = Duration::from_secs(10);
 
-fn give_up(uid: u32) -> Change {
+pub(super) fn give_up(uid: u32) -> Change {
     let (folder, uid) = (INBOX.into(), Uid(uid));
     Change::GiveUp { folder, uid }
 }

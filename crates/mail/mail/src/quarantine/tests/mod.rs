@@ -5,6 +5,7 @@ mod outbox;
 mod recent;
 mod renewal;
 mod summaries;
+mod tails;
 mod uploads;
 
 use std::time::Duration;
