@@ -55,7 +55,7 @@ fn its_mailbox_is_held_until_each_of_its_messages_is_given_up() {
 #[test]
 fn it_holds_no_mailbox_if_its_messages_have_been_expunged() {
     let (mut trio, inbox, page) = with_shared_page();
-    expunge(&mut trio, inbox, set(2..=4));
+    (2..=4).for_each(|uid| expunge(&mut trio, inbox, set(uid..=uid)));
     trio.lose(&[page]);
     trio.scrub_until_named(1);
     assert_eq!(trio.owners(), [Some(Owner::DeletedMail)]);
