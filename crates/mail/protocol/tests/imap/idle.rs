@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::support::{Client, World, change, message};
 
 const MINUTE: Duration = Duration::from_secs(60);
+const STILL_HERE: &str = "* OK Still here\r\n";
 
 /// The clock is paused, so a sleep lasts until the sessions have nothing left to do.
 async fn settle() {
@@ -26,6 +27,15 @@ async fn idling(world: &World) -> Client {
     let mut client = world.selected().await;
     start_idling(&mut client).await;
     client
+}
+
+async fn stay(client: &mut Client, minutes: u32) {
+    let began = Instant::now();
+    for minute in (2..=minutes).step_by(2) {
+        assert_eq!(client.line().await, STILL_HERE);
+        assert!(began.elapsed().abs_diff(minute * MINUTE) < Duration::from_secs(1));
+    }
+    sleep(minutes % 2 * MINUTE).await;
 }
 
 async fn finish(client: &mut Client) {
@@ -69,7 +79,7 @@ async fn an_idling_session_makes_one_call_and_then_none() {
     let mut client = world.selected().await;
     world.take_calls();
     start_idling(&mut client).await;
-    sleep(29 * MINUTE).await;
+    stay(&mut client, 29).await;
     finish(&mut client).await;
     assert_eq!(world.take_calls().len(), 1);
 }
@@ -140,6 +150,7 @@ async fn a_read_that_is_refused_is_tried_again_ever_more_slowly_and_unasked() {
     world.take_calls();
     sleep(MINUTE).await;
     assert!(world.take_calls().is_empty());
+    assert_eq!(client.line().await, STILL_HERE);
 
     world.fail_after(0);
     world.stir();
@@ -160,15 +171,19 @@ async fn deleting_the_account_ends_the_session() {
 async fn a_new_idle_puts_off_the_autologout_but_news_does_not() {
     let (world, mut other) = World::with_messages(0).await;
     let mut client = idling(&world).await;
-    sleep(29 * MINUTE).await;
+    stay(&mut client, 29).await;
     finish(&mut client).await;
     let began = Instant::now();
     start_idling(&mut client).await;
     other.run("NOOP").await;
-    sleep(20 * MINUTE).await;
+    stay(&mut client, 20).await;
     other.append("INBOX", &message(1)).await;
     let responses = client.responses().await;
-    assert_eq!(responses, "* 1 EXISTS\r\n* BYE Idle for too long\r\n");
+    let lines = STILL_HERE.repeat(5);
+    assert_eq!(
+        responses,
+        format!("* 1 EXISTS\r\n{lines}* BYE Idle for too long\r\n")
+    );
     assert_eq!(began.elapsed().as_secs() / 60, 31);
 }
 
@@ -188,4 +203,14 @@ async fn a_client_that_never_reads_costs_no_calls_and_is_dropped() {
     sleep(Settings::default().transfer_timeout + MINUTE).await;
     assert!(world.take_calls().is_empty());
     assert!(client.session.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idler_with_no_folder_gets_its_lines_too() {
+    let mut client = World::new().logged_in().await;
+    start_idling(&mut client).await;
+    client.send("DO").await;
+    stay(&mut client, 5).await;
+    client.send("NE\r\n").await;
+    assert_eq!(client.responses().await, "a OK Done\r\n");
 }

@@ -341,7 +341,6 @@ async fn parameters_that_are_malformed_or_not_enabled_are_refused() {
         "FETCH 1 UID (CHANGEDSINCE 9223372036854775808)",
         "FETCH 1 UID (CHANGEDSINCE -1)",
         "STORE 1 (UNCHANGEDSINCE) FLAGS ()",
-        "SELECT INBOX ()",
         "SELECT INBOX (OTHER)",
         "SELECT INBOX (QRESYNC (0 1))",
         "SELECT INBOX (QRESYNC (1 1 $))",

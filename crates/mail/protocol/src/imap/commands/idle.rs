@@ -1,10 +1,14 @@
 //! IDLE: tells the selected folder's news as it happens, until the client says DONE.
 
+use std::convert::Infallible;
+use std::future::pending;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use bytes::Bytes;
 use candor_mail::{Operation, Query, Refusal, Reply, Request};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -16,7 +20,9 @@ use crate::{Lookout, Push, Transport};
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(8);
 /// How long DONE waits for a read that is under way, which may have claimed messages as recent.
-const LAST_READ_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// Balancers that were set up for Dovecot count on it, and TCP keepalives mean nothing to them.
+const STILL_HERE_INTERVAL: Duration = Duration::from_secs(120);
 
 /// News does not put off the deadline, or a client that has vanished might stay for ever.
 pub async fn idle(
@@ -27,6 +33,11 @@ pub async fn idle(
 ) -> Outcome {
     connection.out.put("+ Idling\r\n");
     connection.send().await?;
+    let next_line = Instant::now() + STILL_HERE_INTERVAL;
+    let mut wait = Wait {
+        deadline,
+        next_line,
+    };
     let line = match view {
         Some(view) => {
             let selection = Selection {
@@ -34,9 +45,14 @@ pub async fn idle(
                 user,
                 view,
             };
-            push_until_line(selection, deadline).await?
+            push_until_line(selection, &mut wait).await?
         }
-        None => connection.read_continuation(deadline).await?,
+        None => {
+            let ControlFlow::Break(line) = wait
+                .for_line_or(connection, pin!(pending::<Infallible>()))
+                .await?;
+            line
+        }
     };
     match line.eq_ignore_ascii_case(b"DONE") {
         true => Ok(Done::Plainly),
@@ -44,10 +60,35 @@ pub async fn idle(
     }
 }
 
+struct Wait {
+    deadline: Instant,
+    next_line: Instant,
+}
+
+impl Wait {
+    async fn for_line_or<T>(
+        &mut self,
+        connection: &mut Connection<impl Transport>,
+        mut event: Pin<&mut impl Future<Output = T>>,
+    ) -> Result<ControlFlow<Bytes, T>, Failure> {
+        loop {
+            tokio::select! {
+                biased;
+                line = connection.read_continuation(self.deadline) => return line.map(ControlFlow::Break),
+                outcome = &mut event => return Ok(ControlFlow::Continue(outcome)),
+                () = sleep_until(self.next_line) => {}
+            }
+            self.next_line = Instant::now() + STILL_HERE_INTERVAL;
+            connection.out.put("* OK Still here\r\n");
+            Box::pin(connection.send()).await?;
+        }
+    }
+}
+
 /// What is needed only now and then is boxed, since thousands of sessions wait here.
 async fn push_until_line(
     mut selection: Selection<'_, impl Transport, impl Push>,
-    deadline: Instant,
+    wait: &mut Wait,
 ) -> Result<Bytes, Failure> {
     let mut lookout = selection.user.service.lookout(&selection.user.account);
     // Not cut short by DONE, so that even the briefest IDLE tells all that a NOOP would.
@@ -68,21 +109,24 @@ async fn push_until_line(
                 None => lookout.stirred().await,
             }
         };
-        tokio::select! {
-            biased;
-            line = selection.connection.read_continuation(deadline) => return line,
-            () = stirred => {}
+        if let ControlFlow::Break(line) = wait
+            .for_line_or(selection.connection, pin!(stirred))
+            .await?
+        {
+            return Ok(line);
         }
         let mut call = Box::pin(lookout.call(request(&selection)));
-        let line = tokio::select! {
-            biased;
-            line = selection.connection.read_continuation(deadline) => line?,
-            next = &mut call => {
+        let line = match wait
+            .for_line_or(selection.connection, call.as_mut())
+            .await?
+        {
+            ControlFlow::Break(line) => line,
+            ControlFlow::Continue(next) => {
                 reply = next;
                 continue;
             }
         };
-        if let Ok(Ok(last)) = Box::pin(timeout(LAST_READ_PATIENCE, call)).await
+        if let Ok(Ok(last)) = Box::pin(timeout(LAST_READ_TIMEOUT, call)).await
             && let Some(news) = last.news
         {
             selection.view.absorb(news, &mut selection.connection.out);

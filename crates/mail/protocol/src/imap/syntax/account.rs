@@ -36,8 +36,7 @@ pub fn authenticate(cursor: &mut Cursor) -> Parsed<Credentials> {
 
 /// Gives the address of the peer's own client, and the app's name and version. The rest is checked and dropped.
 pub fn id(cursor: &mut Cursor) -> Parsed<(Option<IpAddr>, Option<Box<str>>)> {
-    cursor.space()?;
-    if cursor.eat_text("NIL") || cursor.eat_text("()") {
+    if !cursor.eat(b' ') || cursor.eat_text("NIL") || cursor.eat_text("()") {
         return Ok((None, None));
     }
     let (mut fields, mut client) = (0, None);

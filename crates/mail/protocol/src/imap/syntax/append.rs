@@ -43,7 +43,8 @@ impl Announced {
     /// `line` is what follows a message, without its line break. None if that ends the command.
     pub fn after_message(line: &[u8]) -> Parsed<Option<Self>> {
         let cursor = &mut Cursor::new(line);
-        let next = (cursor.peek() == Some(b' ')).then(|| Self::parse(cursor));
+        let next =
+            (cursor.peek() == Some(b' ') && cursor.end().is_err()).then(|| Self::parse(cursor));
         let next = next.transpose()?;
         cursor.end()?;
         Ok(next)

@@ -12,6 +12,10 @@ pub fn is_atom_byte(byte: u8) -> bool {
         && !matches!(byte, b'(' | b')' | b'{' | b'%' | b'*' | b'"' | b'\\' | b']')
 }
 
+fn after_spaces(text: &[u8]) -> &[u8] {
+    &text[text.iter().take_while(|&&byte| byte == b' ').count()..]
+}
+
 /// A word of the grammar in upper case, so that it can be matched against byte strings.
 pub struct Keyword {
     bytes: [u8; LONGEST_KEYWORD],
@@ -27,11 +31,16 @@ impl Keyword {
 /// The unread part of a command, which holds its literals and lacks its last line break.
 pub struct Cursor<'a> {
     rest: &'a [u8],
+    /// How much was left after the last list or quoted string. Those need no space after them.
+    left_at_close: usize,
 }
 
 impl<'a> Cursor<'a> {
     pub fn new(text: &'a [u8]) -> Self {
-        Self { rest: text }
+        Self {
+            rest: text,
+            left_at_close: 0,
+        }
     }
 
     pub fn peek(&self) -> Option<u8> {
@@ -42,21 +51,41 @@ impl<'a> Cursor<'a> {
         self.peek().is_some_and(|byte| byte.is_ascii_digit())
     }
 
+    /// Spare spaces are passed over, as Dovecot does: more than one, next to the inside of a
+    /// parenthesis, or at the end. So a space counts only if something follows it.
     pub fn eat(&mut self, byte: u8) -> bool {
-        let is_next = self.peek() == Some(byte);
-        self.rest = &self.rest[usize::from(is_next)..];
-        is_next
+        let (first, rest) = match byte {
+            b')' | b']' => after_spaces(self.rest).split_first(),
+            _ => self.rest.split_first(),
+        }
+        .unzip();
+        if first != Some(&byte) {
+            return byte == b' '
+                && self.rest.len() == self.left_at_close
+                && !matches!(first, None | Some(b')'));
+        }
+        let rest = rest.unwrap_or_default();
+        self.rest = match byte {
+            b' ' if matches!(after_spaces(rest), [] | [b')', ..]) => return false,
+            b' ' | b'(' => after_spaces(rest),
+            _ => rest,
+        };
+        if byte == b')' {
+            self.left_at_close = rest.len();
+        }
+        true
     }
 
     /// Passes over `text` if it is next, in either case.
     pub fn eat_text(&mut self, text: &str) -> bool {
-        match self.rest.split_at_checked(text.len()) {
-            Some((next, rest)) if next.eq_ignore_ascii_case(text.as_bytes()) => {
-                self.rest = rest;
-                true
-            }
-            _ => false,
+        let mut ahead = Self::new(self.rest);
+        let mut eat =
+            |it: u8| ahead.eat(it.to_ascii_uppercase()) || ahead.eat(it.to_ascii_lowercase());
+        let is_next = text.bytes().all(&mut eat);
+        if is_next {
+            *self = ahead;
         }
+        is_next
     }
 
     pub fn expect(&mut self, byte: u8, otherwise: &'static str) -> Parsed<()> {
@@ -68,7 +97,7 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn end(&self) -> Parsed<()> {
-        let is_over = self.rest.is_empty();
+        let is_over = after_spaces(self.rest).is_empty();
         is_over
             .then_some(())
             .ok_or(Malformed("Unexpected text at the end of the command"))
@@ -106,23 +135,26 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn positive_number<T: FromStr>(&mut self) -> Parsed<T> {
-        match self.peek() {
-            Some(b'0') => Err(Malformed("Expected a number above zero")),
+        match self.take_while(|byte| byte == b'0') {
+            [_, ..] if !self.at_digit() => Err(Malformed("Expected a number above zero")),
             _ => self.number(),
         }
     }
 
-    /// An atom, a quoted string or a literal.
+    /// Some clients quote every argument.
+    pub fn maybe_quoted<T>(&mut self, inside: impl FnOnce(&mut Self) -> Parsed<T>) -> Parsed<T> {
+        if !self.eat(b'"') {
+            return inside(self);
+        }
+        self.eat(b' ');
+        let found = inside(self)?;
+        self.expect(b'"', "Expected a closing quote")
+            .map(|()| found)
+    }
+
+    /// A quoted string, a literal or a bare word. Beyond the grammar, that may hold wildcards and backslashes.
     pub fn string(&mut self) -> Parsed<Cow<'a, [u8]>> {
-        self.string_or_run(|byte| is_atom_byte(byte) || byte == b']')
-    }
-
-    /// A string that may hold wildcards without being quoted.
-    pub fn pattern(&mut self) -> Parsed<Cow<'a, [u8]>> {
-        self.string_or_run(|byte| is_atom_byte(byte) || matches!(byte, b']' | b'%' | b'*'))
-    }
-
-    fn string_or_run(&mut self, may_be_bare: impl Fn(u8) -> bool) -> Parsed<Cow<'a, [u8]>> {
+        let may_be_bare = |byte| is_atom_byte(byte) || matches!(byte, b']' | b'%' | b'*' | b'\\');
         match self.peek() {
             Some(b'"') => self.quoted().map(Cow::Owned),
             Some(b'{') => self.literal().map(Cow::Borrowed),
@@ -140,7 +172,7 @@ impl<'a> Cursor<'a> {
             text.extend(self.take_while(|byte| !matches!(byte, b'"' | b'\\' | b'\r' | b'\n' | 0)));
             match self.rest {
                 [b'"', rest @ ..] => {
-                    self.rest = rest;
+                    (self.rest, self.left_at_close) = (rest, rest.len());
                     return Ok(text);
                 }
                 [b'\\', escaped @ (b'"' | b'\\'), rest @ ..] => {

@@ -41,11 +41,8 @@ fn seconds_since_1970(time: DateTime) -> i64 {
 }
 
 pub(super) fn day(cursor: &mut Cursor) -> Parsed<Day> {
-    let is_quoted = cursor.eat(b'"');
-    let date = date(cursor).filter(|_| !is_quoted || cursor.eat(b'"'));
-    Ok(Day(
-        seconds_since_1970(date.ok_or(BAD_DATE)?.into()) / SECONDS_A_DAY
-    ))
+    let date = cursor.maybe_quoted(|it| date(it).ok_or(BAD_DATE))?;
+    Ok(Day(seconds_since_1970(date.into()) / SECONDS_A_DAY))
 }
 
 pub(super) fn date_time(cursor: &mut Cursor) -> Parsed<InternalDate> {

@@ -132,7 +132,7 @@ impl ListCriteria {
 impl Create {
     pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         let (name, mut uses) = (name(cursor)?, Some(Uses::NONE));
-        if cursor.eat_text(" (USE (") {
+        if !cursor.eat_text(" ()") && cursor.eat_text(" (USE (") {
             rest_of_options(cursor, |cursor| {
                 cursor.expect(b'\\', "A use starts with a backslash")?;
                 let word = cursor.atom()?;
@@ -149,7 +149,7 @@ impl Create {
 }
 
 fn pattern(cursor: &mut Cursor) -> Parsed<Name> {
-    bounded_name(cursor.pattern()?.into_owned())
+    bounded_name(cursor.string()?.into_owned())
 }
 
 /// A list that may be empty, after its opening parenthesis.

@@ -57,7 +57,7 @@ pub fn select(name: Name, is_read_only: bool, cursor: &mut Cursor) -> Parsed<Sel
         enables_condstore: false,
         cache: None,
     };
-    if cursor.eat(b' ') {
+    if !cursor.eat_text(" ()") && cursor.eat(b' ') {
         cursor.each_in_list(|cursor| {
             match cursor.keyword().as_bytes() {
                 b"CONDSTORE" => select.enables_condstore = true,
@@ -110,7 +110,7 @@ fn remembered_set(cursor: &mut Cursor) -> Parsed<SequenceSet> {
 
 /// What may follow the items of a FETCH.
 pub fn changed_since(cursor: &mut Cursor, numbering: Numbering) -> Parsed<Option<ChangedSince>> {
-    if !cursor.eat(b' ') {
+    if cursor.eat_text(" ()") || !cursor.eat(b' ') {
         return Ok(None);
     }
     let (mut since, mut with_vanished) = (None, false);

@@ -7,9 +7,11 @@ use super::date::{self, Day};
 use super::flags::{MAX_KEYWORDS, TOO_MANY_KEYWORDS};
 use super::{Malformed, Numbering, Parsed, SequenceSet, Target};
 
-/// A chain of `OR` counts as one level, since clients use it to ask for many things at once.
+/// A chain of `OR` counts as one level, also in parentheses, since clients use it to ask for many things at once.
 const MAX_DEPTH: usize = 128;
 const MAX_KEYS: usize = 4096;
+/// Room for an `OR` and a parenthesis around each key.
+const MAX_OPEN: usize = 2 * MAX_KEYS + MAX_DEPTH;
 pub(super) const TOO_DEEP: Malformed = Malformed("The search is nested too deeply");
 pub(super) const TOO_MANY_KEYS: Malformed = Malformed("The search has too many keys");
 
@@ -94,7 +96,7 @@ impl Key {
 impl Criteria {
     pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         let mut parser = KeyParser::default();
-        let key = parser.conjunction(cursor, 0)?;
+        let key = parser.all(cursor)?;
         Ok(Self {
             key,
             strings: parser.strings,
@@ -109,43 +111,104 @@ struct KeyParser {
     strings: Vec<(Place, Vec<u8>)>,
 }
 
+/// A key whose parts are still being read.
+struct Open {
+    kind: Kind,
+    keys: Vec<Key>,
+    /// Of the deepest of `keys`.
+    depth: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    List,
+    Not,
+    Or { missing: usize },
+}
+
+impl Open {
+    fn new(kind: Kind) -> Self {
+        Self {
+            kind,
+            keys: Vec::new(),
+            depth: 0,
+        }
+    }
+
+    fn add(&mut self, (key, depth): (Key, usize)) {
+        if let Kind::Or { missing } = &mut self.kind {
+            *missing -= 1;
+            if let Key::Or(mut more) = key {
+                if more.len() > self.keys.len() {
+                    std::mem::swap(&mut more, &mut self.keys);
+                }
+                self.keys.append(&mut more);
+                self.depth = self.depth.max(depth - 1);
+                return;
+            }
+        }
+        self.keys.push(key);
+        self.depth = self.depth.max(depth);
+    }
+
+    fn close(self) -> Parsed<(Key, usize)> {
+        let key = match (self.kind, <[Key; 1]>::try_from(self.keys)) {
+            (Kind::Not, Ok([only])) => only.negated(),
+            (_, Ok([only])) => return Ok((only, self.depth)),
+            (Kind::List, Err(keys)) => Key::And(keys),
+            (_, Err(keys)) => Key::Or(keys),
+        };
+        (self.depth < MAX_DEPTH)
+            .then_some((key, self.depth + 1))
+            .ok_or(TOO_DEEP)
+    }
+}
+
 impl KeyParser {
-    fn conjunction(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
-        let mut keys = Vec::new();
-        cursor.each(|cursor| self.key(cursor, depth).map(|key| keys.push(key)))?;
-        Ok(match <[Key; 1]>::try_from(keys) {
-            Ok([only]) => only,
-            Err(keys) => Key::And(keys),
-        })
-    }
-
-    /// What follows an `OR`. Each further `OR` in the chain calls for one more key.
-    fn disjunction(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
-        let (mut keys, mut count) = (Vec::new(), 2);
+    /// It does not recurse, since the text may nest far deeper than the keys that it comes to.
+    fn all(&mut self, cursor: &mut Cursor) -> Parsed<Key> {
+        let (mut outer, mut open) = (Vec::new(), Open::new(Kind::List));
         loop {
-            while cursor.eat_text("OR ") {
-                count += 1;
+            while let Some(kind) = self.opening(cursor) {
+                match (&mut open.kind, kind) {
+                    (Kind::Or { missing }, Kind::Or { .. }) => *missing += 1,
+                    _ if outer.len() == MAX_OPEN => return Err(TOO_DEEP),
+                    _ => outer.push(std::mem::replace(&mut open, Open::new(kind))),
+                }
             }
-            keys.push(self.key(cursor, depth)?);
-            if keys.len() == count {
-                return Ok(Key::Or(keys));
+            open.add((self.simple_key(cursor)?, 0));
+            while match open.kind {
+                Kind::List => !cursor.eat(b' '),
+                Kind::Not | Kind::Or { missing: 0 } => true,
+                Kind::Or { .. } => cursor.space().map(|()| false)?,
+            } {
+                let Some(next) = outer.pop() else {
+                    return Ok(open.close()?.0);
+                };
+                if open.kind == Kind::List {
+                    cursor.expect(b')', "Expected a closing parenthesis")?;
+                }
+                let closed = std::mem::replace(&mut open, next).close()?;
+                open.add(closed);
             }
-            cursor.space()?;
         }
     }
 
-    fn key(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
-        self.keys += 1;
-        if depth > MAX_DEPTH {
-            return Err(TOO_DEEP);
+    fn opening(&mut self, cursor: &mut Cursor) -> Option<Kind> {
+        if cursor.eat(b'(') {
+            Some(Kind::List)
+        } else if cursor.eat_text("NOT ") {
+            self.keys += 1;
+            Some(Kind::Not)
+        } else {
+            cursor.eat_text("OR ").then_some(Kind::Or { missing: 2 })
         }
+    }
+
+    fn simple_key(&mut self, cursor: &mut Cursor) -> Parsed<Key> {
+        self.keys += 1;
         if self.keys > MAX_KEYS {
             return Err(TOO_MANY_KEYS);
-        }
-        if cursor.eat(b'(') {
-            let key = self.conjunction(cursor, depth + 1)?;
-            cursor.expect(b')', "Expected a closing parenthesis")?;
-            return Ok(key);
         }
         if cursor.at_digit() || matches!(cursor.peek(), Some(b'*' | b'$')) {
             return among(cursor, Numbering::Sequence);
@@ -156,14 +219,12 @@ impl KeyParser {
         }
         cursor.expect(b' ', "Unknown or incomplete search key")?;
         Ok(match word.as_bytes() {
-            b"NOT" => self.key(cursor, depth + 1)?.negated(),
-            b"OR" => self.disjunction(cursor, depth + 1)?,
             b"MODSEQ" => changed(cursor)?,
-            b"UID" => among(cursor, Numbering::Uid)?,
+            b"UID" => cursor.maybe_quoted(|it| among(it, Numbering::Uid))?,
             b"KEYWORD" => self.keyword(cursor)?,
             b"UNKEYWORD" => self.keyword(cursor)?.negated(),
-            b"LARGER" => Key::Larger(cursor.number()?),
-            b"SMALLER" => Key::Smaller(cursor.number()?),
+            b"LARGER" => Key::Larger(cursor.maybe_quoted(Cursor::number)?),
+            b"SMALLER" => Key::Smaller(cursor.maybe_quoted(Cursor::number)?),
             b"BEFORE" => Key::Arrived(Relation::Before, date::day(cursor)?),
             b"ON" => Key::Arrived(Relation::On, date::day(cursor)?),
             b"SINCE" => Key::Arrived(Relation::Since, date::day(cursor)?),
@@ -192,7 +253,7 @@ impl KeyParser {
         if self.keywords > MAX_KEYWORDS {
             return Err(TOO_MANY_KEYWORDS);
         }
-        Ok(Key::Keyword(cursor.atom()?.to_owned()))
+        Ok(Key::Keyword(cursor.maybe_quoted(Cursor::atom)?.to_owned()))
     }
 
     fn contains(&mut self, cursor: &mut Cursor, place: Place) -> Parsed<Key> {

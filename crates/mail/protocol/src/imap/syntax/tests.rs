@@ -24,7 +24,6 @@ fn malformed_commands_are_refused() {
         "",
         "a",
         "+ NOOP",
-        "a  NOOP",
         "a NOOP now",
         "a UID NOOP",
         "a EXPUNGE 1",
@@ -61,6 +60,56 @@ fn malformed_commands_are_refused() {
     ] {
         assert!(parse(text.as_bytes()).is_err(), "{text:?}");
     }
+}
+
+#[test]
+fn spare_spaces_change_nothing() {
+    for text in [
+        "a UID FETCH 1 (UID BODY[HEADER.FIELDS (To Cc)]) (CHANGEDSINCE 1 VANISHED)",
+        "a STORE 1 (UNCHANGEDSINCE 4) +FLAGS ()",
+        "a STORE 1 FLAGS a b",
+        "a SEARCH RETURN () CHARSET UTF-8 OR (SEEN FROM x) NOT MODSEQ \"/flags/a\" ALL 3",
+        "a SORT (REVERSE DATE) UTF-8 ALL",
+        "a LIST () x (% a*) RETURN (STATUS (SIZE))",
+        "a SELECT 100% (QRESYNC (1 2 3 (4 5)))",
+        "a CREATE x (USE (\\Sent))",
+        "a AUTHENTICATE PLAIN",
+        "a LOGIN ann*boss a\\b",
+    ] {
+        let spaced = text
+            .replace(' ', "   ")
+            .replace('(', "( ")
+            .replace(')', " )")
+            + " ";
+        assert_eq!(parsed(&spaced), parsed(text));
+    }
+    assert_ne!(parsed("a CREATE \" a  b\""), parsed("a CREATE \" a b\""));
+    assert_eq!(parsed("a CREATE {2}\r\n   "), parsed("a CREATE \"  \""));
+    assert!(awaits_message(b"a  APPEND  x  {1}"));
+    assert_eq!(Announced::after_message(b" "), Ok(None));
+}
+
+#[test]
+fn a_chain_of_or_in_parentheses_is_one_level() {
+    let chain = |before: &str, after: &str| {
+        parsed(&format!(
+            "a SEARCH {}SEEN{}",
+            before.repeat(4000),
+            after.repeat(4000)
+        ))
+    };
+    assert_eq!(chain("(OR (SEEN) ", ")"), chain("OR SEEN ", ""));
+    assert_eq!(chain("(OR ", " (SEEN))"), chain("OR SEEN ", ""));
+    assert_eq!(
+        parsed("a SEARCH OR SEEN (OR DRAFT NEW OLD)"),
+        parsed("a SEARCH OR SEEN ((OR DRAFT NEW) OLD)")
+    );
+    let mixed = format!(
+        "a SEARCH {}ALL{}",
+        "OR SEEN (NEW ".repeat(65),
+        ")".repeat(65)
+    );
+    assert_eq!(parse(mixed.as_bytes()), Err(search::TOO_DEEP));
 }
 
 #[test]
