@@ -59,7 +59,7 @@ impl Secret {
         if let ("PLAIN" | "CLEAR" | "CLEARTEXT", encoding) = split_encoding(&scheme) {
             return Self::clear(encoding.map_or(Ok(text.into()), |it| decode(text, it))?);
         }
-        let stored = format!("{{{scheme}}}{text}");
+        let stored = plainly_spelled(&scheme, text)?;
         if stored != EXTERNAL {
             Hash::parse(&stored)?;
         }
@@ -230,6 +230,22 @@ impl<'a> Hash<'a> {
             _ => Err(BadPassword::Malformed),
         }
     }
+}
+
+/// A hash that is text of its own is stored without an encoding, and Argon2 under its full name.
+fn plainly_spelled(scheme: &str, text: &str) -> Result<String, BadPassword> {
+    let (name, encoding) = split_encoding(scheme);
+    let decoded = encoding.map_or(Ok(text.into()), |it| decode(text, it))?;
+    let is_text = name.ends_with("CRYPT")
+        || name.starts_with("ARGON2")
+        || name == "PBKDF2"
+        || (name == "MD5" && decoded.starts_with(b"$1$") && decoded.len() > Md5::output_size());
+    if !is_text {
+        return Ok(format!("{{{scheme}}}{text}"));
+    }
+    let text = String::from_utf8(decoded).or(Err(BadPassword::Malformed))?;
+    let name = if name == "ARGON2" { "ARGON2ID" } else { name };
+    Ok(format!("{{{name}}}{text}"))
 }
 
 fn split_scheme<'a>(text: &'a str, usual: Option<&str>) -> (String, &'a str) {
