@@ -1,6 +1,6 @@
 //! A Sieve script, and after a NUL the message that it runs on.
 
-use candor_sieve::{Folder, Message, Script};
+use candor_sieve::{Folder, Message, Script, ScriptName, SpamScale};
 
 pub fn run(input: &[u8]) {
     let mut parts = input.splitn(2, |&byte| byte == 0);
@@ -22,6 +22,16 @@ pub fn run(input: &[u8]) {
             uses: vec!["\\Junk"],
         }],
         namesakes: &[],
+        unix_seconds: 1_800_000_000,
+        included: &[(
+            ScriptName::Personal("self".into()),
+            Script::compile(source, true).map(Into::into),
+        )],
+        duplicates: &["\0<1@b>".into()],
+        spam_scale: Some(&SpamScale {
+            header: "message-id".into(),
+            max_score: 5.0,
+        }),
     };
     match Script::compile(source, true).and_then(|script| script.run(&message, 1_000_000)) {
         Err(error) => assert!(lines.contains(&error.line), "{error}"),
@@ -38,6 +48,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let message = "From: B <b@b.test>\r\nTo: ann@a.test\r\nSubject: [l] =?utf-8?q?=C3=A9?=\r\nMessage-ID: <1@b>\r\n\
         Content-Type: multipart/mixed; boundary=b\r\n\r\np\r\n--b\r\nContent-Type: text/html\r\n\r\n<b>x</b>\r\n--b--\r\n";
     let scripts = [
+        r#"require ["regex", "variables", "body"]; if header :regex "subject" ["^\\[([[:alpha:]]+|x{2,3})] [^a-c]?\\b(.*)$"]
+           { set :quoteregex "a" "${1}"; if body :regex "${a}|\\<p\\s" { discard; } }"#,
+        r#"require ["date", "index", "relational", "spamtestplus", "duplicate"]; if anyof (date :index 1 :last :originalzone "date" "julian" "1",
+           currentdate :zone "-0130" :value "ge" "iso8601" "2999", spamtest :percent "3", duplicate :seconds 9 :last) { stop; }"#,
+        r#"require ["include", "variables", "ihave", "encoded-character"]; global "g"; set "global.h" "${hex:41}${unicode:e9}${g}";
+           include :once "self"; include :optional :global "x"; if ihave "other" { other; } elsif ihave "copy" { return; } error "no";"#,
         r#"require ["fileinto", "variables", "mailbox"]; if header :matches "subject" "[*] ?*" {
            set :upperfirst :quotewildcard "a" "${1}é"; fileinto :create "L/${a}"; stop; } else { discard; }"#,
         r#"require ["body", "imap4flags"]; if anyof (body :content ["", "text/html"] :contains "y", body :raw "",

@@ -48,6 +48,11 @@ pub trait MailService: Clone + Send + Sync + 'static {
         async { u64::try_from(jiff::Timestamp::now().as_second()).ok() }
     }
 
+    /// The cluster's format level. The default suits a service that no older release shares.
+    fn level(&self) -> u64 {
+        candor_mail::LEVEL
+    }
+
     /// One whose [`Self::call`] waits behind others' long changes only while `patience` lasts.
     fn with_patience(&self, _patience: Patience) -> Self {
         self.clone()

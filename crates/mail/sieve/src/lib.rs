@@ -2,19 +2,24 @@
 //! done with a message. Neither does any I/O, and both are bounded in time and memory.
 
 mod compile;
+mod date;
+mod encoded;
 mod html;
 mod matching;
 mod message;
 mod program;
+mod regex;
 mod run;
+mod spam;
 mod syntax;
 mod vacation;
 mod variables;
 
-pub use compile::extensions;
+pub use compile::{LATER_EXTENSIONS, extensions};
 pub use message::{Folder, Message, header_bytes};
-pub use program::{Needs, Script};
-pub use run::{Filing, MAX_REDIRECTS, Outcome};
+pub use program::{Included, Needs, Script, ScriptName};
+pub use run::{Filing, MAX_REDIRECTS, Outcome, Tracked};
+pub use spam::SpamScale;
 pub use vacation::Response;
 
 pub const MAX_SCRIPT_BYTES: usize = 128 << 10;

@@ -28,6 +28,7 @@ pub enum MatchType {
     Is,
     Contains,
     Matches,
+    Regex,
     Value(Relation),
     Count(Relation),
 }
@@ -62,6 +63,7 @@ impl Matcher {
             MatchType::Contains => {
                 memmem::find(&value.to_ascii_uppercase(), &key.to_ascii_uppercase()).is_some()
             }
+            MatchType::Regex => unreachable!("a regular expression is built once for all values"),
             MatchType::Matches => comparator.matches(value, key, captures, fuel)?,
         })
     }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use candor_mime::{Field, FlatPart, FlatScanner, Part, TextDecoder, TransferDecoder};
 
 use crate::program::AddressPart;
-use crate::{Fuel, Problem};
+use crate::{Fuel, Included, Problem, SpamScale};
 
 /// Finding structure is faster than comparing.
 const SCANNED_BYTES_PER_UNIT: usize = 4;
@@ -32,6 +32,13 @@ pub struct Message<'a> {
     pub folders: &'a [Folder],
     /// Those of [`Self::earlier_deliveries`] that are known to be another account's.
     pub namesakes: &'a [String],
+    /// May be left zero unless the script needs the time.
+    pub unix_seconds: u64,
+    /// Those that the script may include, and those that they may.
+    pub included: &'a [Included],
+    /// The [ids](crate::Tracked) that are known to have been seen before.
+    pub duplicates: &'a [String],
+    pub spam_scale: Option<&'a SpamScale>,
 }
 
 #[derive(Clone, Debug)]

@@ -1,11 +1,20 @@
 //! A script that has been checked.
 
+use std::sync::Arc;
+
+use crate::Error;
 use crate::matching::Matcher;
 
 #[derive(Debug)]
 pub struct Script {
     pub(crate) commands: Block,
     pub(crate) has_variables: bool,
+    /// Whether some string may name a part of a match, as `${1}` does.
+    pub(crate) uses_captures: bool,
+    /// Whether it requires one of the [`crate::LATER_EXTENSIONS`].
+    pub has_later_extensions: bool,
+    /// Those that it may include, each once. A run needs what they need, too.
+    pub includes: Vec<ScriptName>,
     pub needs: Needs,
     /// The memory that it takes, on the high side.
     pub bytes: usize,
@@ -17,7 +26,29 @@ pub struct Needs {
     /// To search, or to redirect.
     pub body: bool,
     pub folders: bool,
+    pub time: bool,
 }
+
+impl Needs {
+    pub fn with(self, more: Self) -> Self {
+        Self {
+            body: self.body || more.body,
+            folders: self.folders || more.folders,
+            time: self.time || more.time,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ScriptName {
+    /// One of the account's own.
+    Personal(String),
+    /// One of the site's.
+    Global(String),
+}
+
+/// A script that exists, for another to include.
+pub type Included = (ScriptName, Result<Arc<Script>, Error>);
 
 /// Each command with its line.
 pub(crate) type Block = Vec<(u32, Command)>;
@@ -27,6 +58,15 @@ pub(crate) enum Command {
     /// The first branch whose test holds. An `else` has a test that always does.
     If(Vec<(u32, Test, Block)>),
     Stop,
+    Return,
+    Include {
+        name: ScriptName,
+        is_once: bool,
+        is_optional: bool,
+    },
+    Global(Vec<String>),
+    /// Ends the run with this error.
+    Fail(String),
     Discard,
     Keep {
         flags: Option<Vec<String>>,
@@ -74,12 +114,13 @@ pub(crate) enum Modifier {
     LowerFirst,
     UpperFirst,
     QuoteWildcard,
+    QuoteRegex,
     Length,
 }
 
 #[derive(Debug)]
 pub(crate) struct Vacation {
-    pub days: Option<u64>,
+    pub seconds: Option<u64>,
     pub subject: Option<String>,
     pub from: Option<String>,
     pub addresses: Vec<String>,
@@ -91,6 +132,9 @@ pub(crate) struct Vacation {
 #[derive(Debug)]
 pub(crate) enum Test {
     Constant(bool),
+    Fail(String),
+    Date(Box<DateTest>),
+    Duplicate(Box<Duplicate>),
     Not(Box<Test>),
     AllOf(Vec<Test>),
     AnyOf(Vec<Test>),
@@ -106,13 +150,40 @@ pub(crate) enum Test {
     Compare {
         source: Source,
         names: Vec<String>,
+        index: Option<Index>,
         matcher: Matcher,
         keys: Vec<String>,
     },
 }
 
+/// Picks one of the fields that a test names. The first is 1, and the last -1.
+pub(crate) type Index = std::num::NonZeroI32;
+
+#[derive(Debug)]
+pub(crate) struct DateTest {
+    /// Absent for the present time.
+    pub field: Option<(String, Option<Index>)>,
+    /// Absent for the field's own.
+    pub zone: Option<String>,
+    pub part: String,
+    pub matcher: Matcher,
+    pub keys: Vec<String>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Duplicate {
+    pub handle: String,
+    /// The name of the field that has the id, unless that is given.
+    pub field: String,
+    pub id: Option<String>,
+    pub seconds: Option<u64>,
+    pub counts_from_last: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Source {
+    Environment,
+    Spam { is_percent: bool },
     Header,
     Address(AddressPart),
     Envelope(AddressPart),

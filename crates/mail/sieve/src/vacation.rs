@@ -8,8 +8,11 @@ use crate::message::{addresses, mailbox};
 use crate::program::Vacation;
 use crate::{Message, Problem};
 
-const USUAL_DAYS: u64 = 7;
-const MAX_DAYS: u64 = 60;
+pub(crate) const DAY_SECONDS: u64 = 24 * 60 * 60;
+const USUAL_SECONDS: u64 = 7 * DAY_SECONDS;
+/// Slows a loop with a responder that does not mark its mail.
+const MIN_SECONDS: u64 = 60;
+const MAX_SECONDS: u64 = 60 * DAY_SECONDS;
 const MAX_SUBJECT_BYTES: usize = 256;
 const MAX_REFERENCES_BYTES: usize = 900;
 /// Of text in one encoded word, and in one line of base64.
@@ -20,9 +23,9 @@ const RECIPIENT_FIELDS: [&str; 6] = ["to", "cc", "bcc", "resent-to", "resent-cc"
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
     pub to: String,
-    /// One response with this handle goes to one address within `days`.
+    /// One response with this handle goes to one address within `seconds`.
     pub handle: String,
-    pub days: u64,
+    pub seconds: u64,
     /// All but its `Date` and `Message-ID`.
     pub message: String,
 }
@@ -57,7 +60,7 @@ impl Vacation {
             message: self.compose(message, &to),
             to,
             handle: self.handle.unwrap_or_default(),
-            days: self.days.unwrap_or(USUAL_DAYS).clamp(1, MAX_DAYS),
+            seconds: (self.seconds.unwrap_or(USUAL_SECONDS)).clamp(MIN_SECONDS, MAX_SECONDS),
         }))
     }
 

@@ -29,7 +29,7 @@ fn a_wrong_script_is_refused_with_its_line() {
     for (script, line, words) in [
         ("keep;\nfileinto \"a\";", 2, "require \"fileinto\""),
         ("keep;\n\nrequire \"body\";", 3, "before all"),
-        ("require \"regex\";", 1, "not supported"),
+        ("require \"enotify\";", 1, "not supported"),
         ("/* a\nb */ if true {\nkeep;", 2, "never closed"),
         ("#\nif header :is :contains \"a\" \"b\" {}", 2, ":contains"),
         ("if true {} else {}\nelse {}", 2, "must follow"),
@@ -216,7 +216,10 @@ fn vacation_answers_only_personal_mail_from_people() {
             .response
     };
     let response = respond("bob@b.test", LETTER).unwrap();
-    assert_eq!((response.to.as_str(), response.days), ("bob@b.test", 7));
+    assert_eq!(
+        (response.to.as_str(), response.seconds),
+        ("bob@b.test", 7 * 86_400)
+    );
     for line in [
         "Subject: =?utf-8?B?QXV0bzogY2Fmw6k=?=\r\n",
         "In-Reply-To: <1@b>\r\n",

@@ -24,7 +24,18 @@ pub struct Delivery {
     // measured, and it has no journal entry: see docs/operating/accounts.md.
     pub detail_folders: bool,
     pub site_script: Option<PathBuf>,
+    /// A folder of `NAME.sieve`, for `include :global`.
+    pub global_scripts: Option<PathBuf>,
+    pub spam_score: Option<SpamScore>,
     pub relay: Option<RelayAddress>,
+}
+
+/// Where `spamtest` finds a message's score, and from which one on it is certainly spam.
+#[derive(Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SpamScore {
+    pub header: String,
+    pub max: std::num::NonZeroU32,
 }
 
 #[derive(Clone, PartialEq, Deserialize)]
@@ -77,6 +88,10 @@ delimiters = {}
 detail_folders = {}
 # A Sieve script that runs before each account's own. It is read when the node starts.
 {}
+# A folder with the scripts for `include :global`, each as NAME.sieve. It is read then too.
+{}
+# For `spamtest`: the field with the spam filter's score, and the score of certain spam.
+{}
 # The SMTP server for Sieve's redirect and vacation. Without one, scripts that use them are refused.
 {}
 ",
@@ -85,6 +100,20 @@ detail_folders = {}
             match &self.site_script {
                 Some(file) => format!("site_script = {}", Value::from(&*file.to_string_lossy())),
                 None => "# site_script = \"/etc/candor/site.sieve\"".into(),
+            },
+            match &self.global_scripts {
+                Some(folder) => format!(
+                    "global_scripts = {}",
+                    Value::from(&*folder.to_string_lossy())
+                ),
+                None => "# global_scripts = \"/etc/candor/global\"".into(),
+            },
+            match &self.spam_score {
+                Some(SpamScore { header, max }) => format!(
+                    "spam_score = {{ header = {}, max = {max} }}",
+                    Value::from(&**header)
+                ),
+                None => "# spam_score = { header = \"X-Spam-Score\", max = 10 }".into(),
             },
             match &self.relay {
                 Some(RelayAddress(it)) => format!("relay = {}", Value::from(it.as_str())),
@@ -100,6 +129,8 @@ impl Default for Delivery {
             delimiters: Delimiters("+".into()),
             detail_folders: false,
             site_script: None,
+            global_scripts: None,
+            spam_score: None,
             relay: None,
         }
     }

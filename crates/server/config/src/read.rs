@@ -211,6 +211,11 @@ impl Document {
                 None => Auth::default(),
             },
             delivery: Delivery {
+                global_scripts: self
+                    .delivery
+                    .global_scripts
+                    .as_ref()
+                    .map(|it| folder.join(it)),
                 site_script: self.delivery.site_script.as_ref().map(|it| folder.join(it)),
                 ..self.delivery.clone()
             },

@@ -45,6 +45,11 @@ fn example() -> Config {
             lmtp_proxies: vec!["::1".parse().unwrap()],
         },
         delivery: Delivery {
+            global_scripts: Some("/etc/global".into()),
+            spam_score: Some(accounts::SpamScore {
+                header: "X-Score".into(),
+                max: 15.try_into().unwrap(),
+            }),
             site_script: Some("/etc/site.sieve".into()),
             relay: Some("mx:25".to_owned().try_into().unwrap()),
             delimiters: String::from("-\"").try_into().unwrap(),

@@ -89,6 +89,10 @@ impl MailService for HostService {
         self.host.await_agreed_unix_seconds().await
     }
 
+    fn level(&self) -> u64 {
+        self.host.level()
+    }
+
     fn with_patience(&self, patience: Patience) -> Self {
         Self {
             patience: Some(patience),

@@ -14,3 +14,4 @@ pub(crate) mod scripts;
 pub(crate) mod sendings;
 pub(crate) mod stamping;
 pub(crate) mod subscriptions;
+mod uidls;

@@ -1,7 +1,7 @@
 //! What an account's scripts have sent. A relay can't take part in a transaction, so a sending is
 //! noted before and after: one that is repeated is then known to be.
 
-use candor_store::WritePages;
+use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 
 use crate::account::disk_space;
@@ -19,6 +19,36 @@ const NOTE_BYTES: u64 = 64;
 const UNDER_WAY_SECONDS: u64 = 10 * 60;
 
 impl Mailbox<'_> {
+    pub fn has_seen(
+        &self,
+        pages: &mut dyn ReadPages,
+        id: SendingId,
+        unix_seconds: u64,
+    ) -> Result<bool> {
+        let Some(tree) = self.tree else {
+            return Ok(false);
+        };
+        let note = records::get::<Note>(pages, tree, &keys::sending(id))?;
+        Ok(note.is_some_and(|it| it.until_unix_seconds > unix_seconds))
+    }
+
+    /// An id that `duplicate` has seen is kept like a sending that has ended.
+    pub fn note_seen(
+        mut self,
+        pages: &mut dyn WritePages,
+        id: SendingId,
+        unix_seconds: u64,
+        kept_seconds: u64,
+    ) -> Result<()> {
+        let note = Note {
+            until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
+            cause: None,
+            is_repeated: false,
+        };
+        let tree = self.ensure_tree(pages)?;
+        add(pages, tree, id, &note, unix_seconds).map(drop)
+    }
+
     pub fn note_sending(
         mut self,
         pages: &mut dyn WritePages,

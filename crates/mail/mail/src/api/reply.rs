@@ -105,6 +105,8 @@ pub enum Answer {
     LastLogin {
         unix_day: u32,
     },
+    Seen(bool),
+    Uidls(Bytes),
 }
 
 /// What has become of an account that existed at some time.

@@ -154,6 +154,10 @@ pub enum Query {
     Converting,
     /// `LastLogin`. From level 4 on.
     LastLogin,
+    /// `Seen`: whether a [`Change::NoteSeen`] still holds at that time. From level 4 on.
+    Seen { id: SendingId, unix_seconds: u64 },
+    /// `Uidls`. An empty part is the end. From level 4 on.
+    Uidls { part: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -281,8 +285,18 @@ pub enum Change {
     },
     /// `Done`. From level 4 on. A later day that is saved already stays.
     NoteLogin { unix_day: u32 },
+    /// `Done`. For Sieve's `duplicate`. From level 4 on.
+    NoteSeen {
+        id: SendingId,
+        unix_seconds: u64,
+        kept_seconds: u64,
+    },
+    /// `Done`. A part of the names that a former POP3 server gave to messages. They are only bytes
+    /// here, at most [`MAX_UIDL_PART_BYTES`]. From level 4 on.
+    KeepUidls { part: u32, uidls: Bytes },
 }
 
+pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
 pub const MAX_FLAG_CHANGES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -308,6 +322,7 @@ impl Change {
             | Self::StoreEach { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
+            | Self::KeepUidls { .. }
             | Self::GiveUp { .. }
             | Self::GiveUpHidden(_)
             | Self::SetNamespace(_)
@@ -337,6 +352,7 @@ impl Change {
             | Self::File { .. }
             | Self::NoteStandIn { .. }
             | Self::NoteLogin { .. }
+            | Self::NoteSeen { .. }
             | Self::SaveSummary { .. }
             | Self::AppendBatch { .. } => false,
         }

@@ -21,7 +21,10 @@ impl Change {
         self.source_folder().is_some()
             || matches!(
                 self,
-                Self::Append { .. } | Self::File { .. } | Self::NoteSending { .. }
+                Self::Append { .. }
+                    | Self::File { .. }
+                    | Self::NoteSending { .. }
+                    | Self::NoteSeen { .. }
             )
     }
 

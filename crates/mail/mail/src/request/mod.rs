@@ -72,6 +72,10 @@ pub(crate) fn query(
             false => return Err(Refusal::AccountsInDoubt.into()),
         },
         &Query::StandIns { timeline } => Answer::StandIns(open(pages)?.stand_ins(pages, timeline)?),
+        &Query::Seen { id, unix_seconds } => {
+            Answer::Seen(open(pages)?.has_seen(pages, id, unix_seconds)?)
+        }
+        &Query::Uidls { part } => Answer::Uidls(open(pages)?.uidls(pages, part)?),
         Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
         Query::Script { name } => {
             let source = open(pages)?.script(pages, name)?;
@@ -399,6 +403,12 @@ fn apply(
         Change::EditScripts(edit) => {
             return open(pages)?.edit_scripts(pages, address, edit).map(Some);
         }
+        &Change::NoteSeen {
+            id,
+            unix_seconds,
+            kept_seconds,
+        } => open(pages)?.note_seen(pages, id, unix_seconds, kept_seconds)?,
+        Change::KeepUidls { part, uidls } => open(pages)?.keep_uidls(pages, *part, uidls)?,
         &Change::NoteSending { id, step } => {
             return open(pages)?.note_sending(pages, id, step).map(Some);
         }

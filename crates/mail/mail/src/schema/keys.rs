@@ -29,6 +29,7 @@
 //! 20, name                           a script
 //! 21, sending id                     what has become of a redirect or a vacation response
 //! 22, sending id                     a redirect in the outbox
+//! 23, part u32                       the UIDLs of a former POP3 server
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
@@ -64,6 +65,7 @@ pub(crate) const HEAD_BOUND: u8 = 12;
 pub(crate) const SCRIPTS: &[u8] = &[20];
 const SENDING: u8 = 21;
 pub(crate) const OUTBOX: u8 = 22;
+const UIDLS: u8 = 23;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
 const STAND_IN: u8 = 32;
@@ -280,6 +282,10 @@ pub(crate) fn upload(id: UploadId) -> Key {
 
 pub(crate) fn script(name: &str) -> Vec<u8> {
     [SCRIPTS, name.as_bytes()].concat()
+}
+
+pub(crate) fn uidls(part: u32) -> Key {
+    join(&[&[UIDLS], &part.to_be_bytes()])
 }
 
 pub(crate) fn vacated(name_hash: u64) -> Key {

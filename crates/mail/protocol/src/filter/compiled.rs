@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{Address, Namespace, Refusal};
-use candor_sieve::{Error, Folder, Message, Needs, Outcome, Script};
+use candor_sieve::{Error, Folder, Message, Needs, Outcome, Script, ScriptName};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,6 +26,8 @@ const INLINE_SOURCE_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
     pub needs: Needs,
+    /// Empty in the cache, since it differs between accounts.
+    pub included: Vec<(ScriptName, Result<Held, Error>)>,
     form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
     /// Absent if it names folders as they are stored.
@@ -39,6 +41,7 @@ enum Form {
     Source {
         source: Bytes,
         has_relay: bool,
+        includes: Arc<[ScriptName]>,
     },
 }
 
@@ -66,17 +69,30 @@ impl Held {
             needs: script.needs,
             form: Form::Compiled(script),
             claim: None,
+            included: Vec::new(),
             namespace: None,
         }
     }
 
     pub fn is_compiled(&self) -> bool {
-        matches!(self.form, Form::Compiled(_))
+        let mut included = self.included.iter().flat_map(|it| &it.1);
+        matches!(self.form, Form::Compiled(_)) && included.all(Self::is_compiled)
+    }
+
+    pub fn is_of_site(&self) -> bool {
+        self.claim.is_none()
+    }
+
+    pub fn includes(&self) -> &[ScriptName] {
+        match &self.form {
+            Form::Compiled(script) => &script.includes,
+            Form::Source { includes, .. } => includes,
+        }
     }
 
     /// An account's own script names folders as its apps do. The site's is the same for all.
     pub fn set_namespace(&mut self, namespace: &Namespace) {
-        if self.claim.is_some() && *namespace != Namespace::PLAIN {
+        if !self.is_of_site() && *namespace != Namespace::PLAIN {
             self.namespace = Some(namespace.clone().into());
         }
     }
@@ -104,11 +120,27 @@ impl Held {
     }
 
     fn run_as_written(&self, message: &Message, fuel: usize) -> Result<Outcome, Error> {
+        let compiled = |it: &Result<Self, Error>| it.as_ref().map_err(Error::clone)?.compiled();
+        let included = &Vec::from_iter(
+            self.included
+                .iter()
+                .map(|it| (it.0.clone(), compiled(&it.1))),
+        );
+        self.compiled()?.run(
+            &Message {
+                included,
+                ..*message
+            },
+            fuel,
+        )
+    }
+
+    fn compiled(&self) -> Result<Arc<Script>, Error> {
         match &self.form {
-            Form::Compiled(script) => script.run(message, fuel),
-            Form::Source { source, has_relay } => {
-                Script::compile(source, *has_relay)?.run(message, fuel)
-            }
+            Form::Compiled(script) => Ok(script.clone()),
+            Form::Source {
+                source, has_relay, ..
+            } => Script::compile(source, *has_relay).map(Arc::new),
         }
     }
 }
@@ -172,7 +204,15 @@ impl Compiled {
             Err(_) => {
                 let claim = take(&self.source_room, ENTRY_BYTES + source.len())?;
                 let source = Bytes::copy_from_slice(source);
-                (claim, Form::Source { source, has_relay })
+                let includes = script.includes.into();
+                (
+                    claim,
+                    Form::Source {
+                        source,
+                        has_relay,
+                        includes,
+                    },
+                )
             }
         };
         let claim = Some(claim.into());
@@ -180,6 +220,7 @@ impl Compiled {
             needs,
             form,
             claim,
+            included: Vec::new(),
             namespace: None,
         };
         if held.is_compiled() {

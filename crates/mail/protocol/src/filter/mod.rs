@@ -8,31 +8,39 @@
 //! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
 
 mod compiled;
+mod duplicates;
+mod including;
 mod outbox;
 mod relay;
 mod responses;
 mod sending;
 mod transcript;
 mod turns;
+mod upload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Filing, Flags, Operation, Query, Redirect, Refusal, Uses, canonical_name,
+    Address, Answer, Change, Filing, Flags, Operation, Query, Redirect, Refusal, Uses,
+    canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
 use crate::MailService;
-pub use candor_sieve::Script;
+pub use candor_sieve::{Script, ScriptName, SpamScale};
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
+use duplicates::Duplicates;
 pub use outbox::retry_redirects;
 pub use relay::Relay;
 use sending::Sender;
 pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
+pub use upload::check_upload;
+pub(crate) use upload::offered_extensions;
 
 /// A run that needs more starts again on a thread of its own, so that it holds up no other session.
 const INLINE_FUEL: usize = 200_000;
@@ -58,6 +66,9 @@ const _: () = assert!(candor_sieve::MAX_SCRIPT_BYTES == candor_mail::MAX_SCRIPT_
 pub struct Settings {
     /// The account's own script runs only if this one keeps the message.
     pub site_script: Option<Arc<Script>>,
+    /// For `include :global`.
+    pub global_scripts: Arc<BTreeMap<String, Arc<Script>>>,
+    pub spam_scale: Option<Arc<SpamScale>>,
     pub relay: Option<Relay>,
     pub memory: Memory,
     pub compiled: Compiled,
@@ -91,6 +102,8 @@ pub(crate) struct Remarks {
     pub redirected_to: Vec<String>,
     /// Something that a script wanted was not done.
     pub has_failed: bool,
+    /// No part of the event: these are made once the message is saved.
+    pub later_changes: Vec<(Address, Change)>,
 }
 
 impl Verdict {
@@ -104,23 +117,13 @@ impl Verdict {
     }
 }
 
-impl Settings {
-    /// Those that run for an account, in their order.
-    pub(crate) async fn scripts(
-        &self,
-        account: &Address,
-        own: Option<Bytes>,
-    ) -> Result<Vec<Held>, Refusal> {
-        let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
-        if let Some(source) = own {
-            let held = (self.compiled).get(&self.turns, account, source, self.relay.is_some());
-            match Box::pin(held).await? {
-                Ok(held) => scripts.push(held),
-                Err(error) => tracing::warn!(%account, %error, "a script no longer compiles"),
-            }
-        }
-        Ok(scripts)
-    }
+/// What a run is told beside the message.
+#[derive(Clone, Default)]
+struct Facts {
+    folders: Arc<[Folder]>,
+    unix_seconds: u64,
+    namesakes: Vec<String>,
+    duplicates: Vec<String>,
 }
 
 impl Filtering {
@@ -152,20 +155,31 @@ impl Filtering {
             true => folders(service, &self.account).await?,
             false => Arc::default(),
         };
+        let unix_seconds = match self.scripts.iter().any(|it| it.needs.time) {
+            true => service.unix_seconds().await.ok_or(Refusal::Unavailable)?,
+            false => 0,
+        };
+        let facts = Facts {
+            folders,
+            unix_seconds,
+            ..Facts::default()
+        };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
         let (mut redirects, mut remarks) = (Vec::new(), Remarks::default());
         for script in &self.scripts {
             let Some(earlier_flags) = &mut keep else {
                 break;
             };
-            let run = |namesakes| self.run(&settings.turns, script, content, &folders, namesakes);
-            let mut result = run(Vec::new()).await?;
-            if matches!(&result, Some(Ok(it)) if it.has_loop) {
-                let namesakes = self.namesakes(service, content).await?;
-                if !namesakes.is_empty() {
-                    result = run(namesakes).await?;
-                }
-            }
+            let mut duplicates = Duplicates::new(script.is_of_site(), unix_seconds);
+            let result = self
+                .settle(
+                    (service, settings),
+                    script,
+                    content,
+                    facts.clone(),
+                    &mut duplicates,
+                )
+                .await?;
             if let Some(Err(error)) = &result {
                 let account = &self.account;
                 tracing::info!(%account, %error, "a script failed; the message is kept");
@@ -189,6 +203,8 @@ impl Filtering {
                 Some(_) => continue,
                 None => {}
             }
+            let notes = duplicates.notes(&outcome.tracked);
+            (remarks.later_changes).extend(notes.map(|it| (self.account.clone(), it)));
             if let Some(relay) = &settings.relay {
                 let sender = Sender {
                     service,
@@ -232,6 +248,42 @@ impl Filtering {
         Ok(Verdict::File(filings, redirects, remarks))
     }
 
+    /// Runs the script again for as long as a look-up shows that it has assumed something wrong.
+    async fn settle(
+        self: &Arc<Self>,
+        (service, settings): (&impl MailService, &Settings),
+        script: &Held,
+        content: &Content,
+        mut facts: Facts,
+        duplicates: &mut Duplicates,
+    ) -> Result<Option<Result<Outcome, Error>>, Refusal> {
+        let mut knows_namesakes = false;
+        loop {
+            let mut result = self.run(settings, script, content, &facts).await?;
+            let Some(Ok(outcome)) = &mut result else {
+                return Ok(result);
+            };
+            // Only the site's script gets here, and an older active would not know the calls.
+            if service.level() < upload::LATER_EXTENSIONS_LEVEL {
+                outcome.tracked.clear();
+            }
+            if duplicates
+                .look_up(service, &self.account, &outcome.tracked)
+                .await?
+            {
+                facts.duplicates.clone_from(&duplicates.found);
+                continue;
+            }
+            if !outcome.has_loop || std::mem::replace(&mut knows_namesakes, true) {
+                return Ok(result);
+            }
+            facts.namesakes = self.namesakes(service, content).await?;
+            if facts.namesakes.is_empty() {
+                return Ok(result);
+            }
+        }
+    }
+
     /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.
     async fn namesakes(
         &self,
@@ -269,11 +321,10 @@ impl Filtering {
     /// `None` if the script could not be run.
     async fn run(
         self: &Arc<Self>,
-        turns: &Turns,
+        settings: &Settings,
         script: &Held,
         content: &Content,
-        folders: &Arc<[Folder]>,
-        namesakes: Vec<String>,
+        facts: &Facts,
     ) -> Result<Option<Result<Outcome, Error>>, Refusal> {
         let account = &self.account;
         let Some(header_bytes) = content.header_bytes else {
@@ -285,7 +336,8 @@ impl Filtering {
             true => content.kept.len() <= INLINE_BYTES,
             false => header_bytes <= INLINE_BYTES,
         };
-        let (filtering, script, folders) = (self.clone(), script.clone(), folders.clone());
+        let (filtering, script, facts) = (self.clone(), script.clone(), facts.clone());
+        let spam_scale = settings.spam_scale.clone();
         let (kept, bytes) = (content.kept.clone(), content.bytes);
         let run = move |fuel| {
             let message = Message {
@@ -296,12 +348,16 @@ impl Filtering {
                 trace: &filtering.trace,
                 content: &kept,
                 bytes: bytes + filtering.trace.len() as u64,
-                folders: &folders,
-                namesakes: &namesakes,
+                folders: &facts.folders,
+                namesakes: &facts.namesakes,
+                unix_seconds: facts.unix_seconds,
+                duplicates: &facts.duplicates,
+                spam_scale: spam_scale.as_deref(),
+                included: &[],
             };
             script.run(&message, fuel)
         };
-        let (turn, mut result) = (turns.take(account).await?, None);
+        let (turn, mut result) = (settings.turns.take(account).await?, None);
         if is_short {
             result = Some(turn.short(|| run(INLINE_FUEL)).await);
             result.take_if(|it| {

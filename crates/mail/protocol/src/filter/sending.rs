@@ -40,7 +40,7 @@ fn short(hash: blake3::Hash) -> [u8; 16] {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-fn id_of(parts: [&[u8]; 3]) -> SendingId {
+pub(super) fn id_of(parts: [&[u8]; 3]) -> SendingId {
     SendingId(short(blake3::hash(&parts.join(&0))))
 }
 
@@ -119,7 +119,7 @@ impl<S: MailService> Sender<'_, S> {
         let step = SendingStep::Begin {
             cause,
             unix_seconds,
-            kept_seconds: response.days * DAY_SECONDS,
+            kept_seconds: response.seconds,
         };
         let Some(is_in_doubt) = begin(self.service, account, id, step).await? else {
             return Ok(());

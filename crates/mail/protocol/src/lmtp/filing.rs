@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::Refusal;
+use candor_mail::{Operation, Refusal};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
@@ -16,6 +16,7 @@ use crate::intake::Intake;
 const MAX_ACCOUNTS_AT_ONCE: usize = 16;
 /// A recipient whose scripts have not begun by then is put off, and the others get their replies.
 const FILTERING_TIMEOUT: Duration = Duration::from_secs(20);
+const LATER_CHANGES_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Gives the Message-ID, and a fate for each recipient.
 pub(super) async fn file<S: MailService>(
@@ -57,6 +58,7 @@ pub(super) async fn file<S: MailService>(
     let (verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
     let (message_id, results) = intake.file(&verdicts).await;
+    make_later_changes(service, &verdicts, |place| results[place].is_ok()).await;
     let fates = verdicts.into_iter().zip(results).map(|pair| match pair {
         (Verdict::Reject(line), _) => Fate::Rejected(line),
         (_, Err(refusal)) => Fate::Refused(refusal),
@@ -68,6 +70,25 @@ pub(super) async fn file<S: MailService>(
         (_, Ok(places)) => Fate::Accepted(places, None),
     });
     (message_id, fates.collect())
+}
+
+/// One that fails only lets a duplicate pass, so saved mail does not wait long for it.
+async fn make_later_changes(
+    service: &impl MailService,
+    verdicts: &[Verdict],
+    is_saved: impl Fn(usize) -> bool,
+) {
+    let mut calls = Vec::new();
+    for (place, verdict) in verdicts.iter().enumerate() {
+        if let Verdict::File(.., remarks) = verdict
+            && is_saved(place)
+        {
+            for (account, change) in &remarks.later_changes {
+                calls.push(service.ask(account, Operation::Change(change.clone())));
+            }
+        }
+    }
+    _ = tokio::time::timeout(LATER_CHANGES_TIMEOUT, futures_util::future::join_all(calls)).await;
 }
 
 /// Each with its place among the recipients.

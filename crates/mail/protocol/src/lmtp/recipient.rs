@@ -22,8 +22,16 @@ struct Found {
 }
 
 impl Found {
-    async fn scripts(self, settings: &Settings, account: &Address) -> Result<Vec<Held>, Refusal> {
-        let mut scripts = settings.filter.scripts(account, self.script).await?;
+    async fn scripts(
+        self,
+        service: &impl MailService,
+        settings: &Settings,
+        account: &Address,
+    ) -> Result<Vec<Held>, Refusal> {
+        let mut scripts = settings
+            .filter
+            .scripts(service, account, self.script)
+            .await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
         Ok(scripts)
     }
@@ -52,7 +60,7 @@ impl Recipient {
             && let Some(found) = find_with_room(service, &whole, message_bytes).await?
         {
             return Ok(Self {
-                scripts: found.scripts(settings, &whole).await?,
+                scripts: found.scripts(service, settings, &whole).await?,
                 name: spell(&whole, address),
                 account: whole,
                 folder: INBOX.into(),
@@ -71,7 +79,7 @@ impl Recipient {
                 let name = spell(&account, &given);
                 let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
                 return Ok(Self {
-                    scripts: found.scripts(settings, &account).await?,
+                    scripts: found.scripts(service, settings, &account).await?,
                     account,
                     folder: if is_folder { detail } else { INBOX }.into(),
                     name: format!("{user}{delimiter}{detail}@{domain}"),

@@ -11,10 +11,10 @@ use candor_mail::{
     Address, Answer, Change, Incarnation, MAX_SCRIPT_BYTES, MAX_SCRIPTS, Operation, Query, Refusal,
     Request, ScriptEdit, ScriptRefusal, Scripts,
 };
-use candor_sieve::{MAX_REDIRECTS, Script};
+use candor_sieve::MAX_REDIRECTS;
 use tokio::time::Instant;
 
-use crate::filter::Turns;
+use crate::filter::{Turns, check_upload, offered_extensions};
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
 use crate::{Denial, Login, MailService, Tls, Transport};
@@ -152,7 +152,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             ("IMPLEMENTATION", "Candor".into()),
             (
                 "SIEVE",
-                Vec::from_iter(candor_sieve::extensions(has_relay)).join(" "),
+                Vec::from_iter(offered_extensions(has_relay, self.service.level())).join(" "),
             ),
             (
                 "SASL",
@@ -331,9 +331,9 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         let (account, _) = self.user.as_ref().expect("only a user manages scripts");
         let turn = self.settings.turns.take(account).await?;
         let (source, has_relay) = (source.to_vec(), self.settings.has_relay);
-        let checked = turn.long(move || Script::compile(&source, has_relay).map(drop));
-        (checked.await?.ok_or(Refusal::Unavailable)?)
-            .map_err(|error| Status::no(&error.to_string()))
+        let level = self.service.level();
+        let checked = turn.long(move || check_upload(&source, has_relay, level).map(drop));
+        (checked.await?.ok_or(Refusal::Unavailable)?).map_err(|error| Status::no(&error))
     }
 
     async fn scripts(&mut self) -> Result<Scripts, Refusal> {

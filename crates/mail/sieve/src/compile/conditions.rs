@@ -6,10 +6,16 @@ use super::{Arguments, Compiler};
 use crate::Error;
 use crate::matching::{Comparator, MatchType, Matcher, Relation};
 use crate::program::{AddressPart, FLAGS_VARIABLE, Source, Test};
+use crate::regex::Pattern;
 use crate::syntax::Call;
 
 impl Compiler {
     pub(super) fn test(&mut self, call: Call) -> Result<Test, Error> {
+        let test = self.known_test(call);
+        self.or_deferred(test, Test::Fail)
+    }
+
+    fn known_test(&mut self, call: Call) -> Result<Test, Error> {
         let mut arguments = Arguments::new(call.line, &call.name, call.arguments);
         let given = &mut arguments;
         let mut inner =
@@ -43,6 +49,10 @@ impl Compiler {
                     uses: given.list()?,
                 }
             }
+            "date" => self.date(given, true)?,
+            "currentdate" => self.date(given, false)?,
+            "duplicate" => self.duplicate(given)?,
+            "ihave" => self.ihave(given)?,
             name => self.comparison(name, given)?,
         };
         arguments.finish().map(|()| test)
@@ -50,7 +60,20 @@ impl Compiler {
 
     fn comparison(&mut self, name: &str, given: &mut Arguments) -> Result<Test, Error> {
         let matcher = self.matcher(given)?;
+        let index = match name {
+            "header" | "address" => self.index(given)?,
+            _ => None,
+        };
         let (source, names) = match name {
+            "environment" => {
+                self.need(given, "environment")?;
+                (Source::Environment, vec![given.string()?])
+            }
+            "spamtest" => {
+                self.need(given, "spamtest")?;
+                let is_percent = self.switch(given, ("percent", "spamtestplus"))?;
+                (Source::Spam { is_percent }, Vec::new())
+            }
             "header" => (Source::Header, given.list()?),
             "address" => (Source::Address(self.address_part(given)?), given.list()?),
             "envelope" => {
@@ -93,9 +116,24 @@ impl Compiler {
         Ok(Test::Compare {
             source,
             names,
+            index,
             matcher,
-            keys: given.list()?,
+            keys: self.keys(given, matcher)?,
         })
+    }
+
+    pub(super) fn keys(
+        &self,
+        given: &mut Arguments,
+        matcher: Matcher,
+    ) -> Result<Vec<String>, Error> {
+        let keys = given.list()?;
+        if let MatchType::Regex = matcher.kind {
+            for key in keys.iter().filter(|it| self.is_constant(it)) {
+                Pattern::parse(key, false).map_err(|it| it.at(given.line))?;
+            }
+        }
+        Ok(keys)
     }
 
     fn address_part(&self, given: &mut Arguments) -> Result<AddressPart, Error> {
@@ -112,7 +150,7 @@ impl Compiler {
         Ok(part.unwrap_or(AddressPart::All))
     }
 
-    fn matcher(&self, given: &mut Arguments) -> Result<Matcher, Error> {
+    pub(super) fn matcher(&self, given: &mut Arguments) -> Result<Matcher, Error> {
         let named = given.tagged("comparator", Arguments::string)?;
         let comparator = match named.map(|it| it.to_ascii_lowercase()).as_deref() {
             None | Some("i;ascii-casemap") => Comparator::AsciiCasemap,
@@ -130,6 +168,8 @@ impl Compiler {
         ];
         let kind = if let Some(kind) = given.one_of(&plain) {
             kind
+        } else if self.switch(given, ("regex", "regex"))? {
+            MatchType::Regex
         } else if let Some(relation) = self.option(given, ("value", "relational"), relation)? {
             MatchType::Value(relation)
         } else {
@@ -137,9 +177,10 @@ impl Compiler {
                 .map_or(MatchType::Is, MatchType::Count)
         };
         match (comparator, kind) {
-            (Comparator::AsciiNumeric, MatchType::Contains | MatchType::Matches) => {
-                given.refuse("i;ascii-numeric cannot compare parts of a value")
-            }
+            (
+                Comparator::AsciiNumeric,
+                MatchType::Contains | MatchType::Matches | MatchType::Regex,
+            ) => given.refuse("i;ascii-numeric cannot compare parts of a value"),
             _ => Ok(Matcher { comparator, kind }),
         }
     }

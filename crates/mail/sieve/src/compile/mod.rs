@@ -2,11 +2,15 @@
 
 mod arguments;
 mod conditions;
+mod extended;
+
+use std::collections::BTreeSet;
 
 use crate::message::mailbox;
 use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Modifier, Test, Vacation};
 use crate::syntax::{self, Argument, Call};
-use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, refuse, variables};
+use crate::vacation::DAY_SECONDS;
+use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, ScriptName, encoded, refuse, variables};
 use arguments::Arguments;
 
 const EXTENSIONS: [&str; 16] = [
@@ -27,17 +31,35 @@ const EXTENSIONS: [&str; 16] = [
     "vacation",
     "variables",
 ];
+/// Those that release 0.2 lacks. It would keep every message of an account whose script requires one.
+pub const LATER_EXTENSIONS: [&str; 11] = [
+    "date",
+    "duplicate",
+    "encoded-character",
+    "environment",
+    "ihave",
+    "include",
+    "index",
+    "regex",
+    "spamtest",
+    "spamtestplus",
+    "vacation-seconds",
+];
 const NO_RELAY: &str = "this server has no relay, so it cannot send mail";
 
 /// Those that a script may require. Without a relay, nothing can be sent.
 pub fn extensions(has_relay: bool) -> impl Iterator<Item = &'static str> {
-    (EXTENSIONS.into_iter()).filter(move |&it| has_relay || it != "vacation")
+    (EXTENSIONS.into_iter().chain(LATER_EXTENSIONS))
+        .filter(move |it| has_relay || !it.starts_with("vacation"))
 }
 
 struct Compiler {
     has_relay: bool,
     required: Vec<&'static str>,
     needs: Needs,
+    includes: BTreeSet<ScriptName>,
+    /// After an `ihave` that fails, what can't be compiled is an error only if it is reached.
+    defers_errors: bool,
 }
 
 impl Script {
@@ -56,6 +78,8 @@ impl Script {
             has_relay,
             required: Vec::new(),
             needs: Needs::default(),
+            includes: BTreeSet::new(),
+            defers_errors: false,
         };
         let calls = syntax::parse(text)?;
         let bytes = 2 * source.len() + compiled_bytes(&calls);
@@ -63,8 +87,19 @@ impl Script {
         while let Some(call) = calls.next_if(|it| it.name == "require") {
             compiler.require(call)?;
         }
+        let mut calls = Vec::from_iter(calls);
+        let is_encoded = compiler.required.contains(&"encoded-character");
+        if is_encoded {
+            encoded::decode_strings(&mut calls)?;
+        }
+        let is_capture = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
         Ok(Self {
-            commands: compiler.block(calls)?,
+            commands: compiler.block(calls.into_iter())?,
+            uses_captures: is_encoded || text.split("${").skip(1).any(is_capture),
+            has_later_extensions: LATER_EXTENSIONS
+                .iter()
+                .any(|it| compiler.required.contains(it)),
+            includes: Vec::from_iter(compiler.includes),
             has_variables: compiler.required.contains(&"variables"),
             needs: compiler.needs,
             bytes,
@@ -105,13 +140,25 @@ impl Compiler {
         let mut given = Arguments::new(call.line, &call.name, call.arguments);
         for name in given.list()? {
             match extensions(self.has_relay).find(|it| *it == name) {
-                Some(known) if self.required.contains(&known) => {}
-                Some(known) => self.required.push(known),
-                None if name == "vacation" => return given.refuse(NO_RELAY),
+                Some(known) => self.enable(known),
+                None if matches!(&*name, "vacation" | "vacation-seconds") => {
+                    return given.refuse(NO_RELAY);
+                }
                 None => return given.refuse(&format!("the extension {name:.64} is not supported")),
             }
         }
         given.finish()
+    }
+
+    fn enable(&mut self, extension: &'static str) {
+        if !self.required.contains(&extension) {
+            self.required.push(extension);
+        }
+        match extension {
+            "vacation-seconds" => self.enable("vacation"),
+            "spamtestplus" => self.enable("spamtest"),
+            _ => {}
+        }
     }
 
     fn need(&self, given: &Arguments, extension: &str) -> Result<(), Error> {
@@ -151,7 +198,8 @@ impl Compiler {
 
     fn variable(&self, given: &Arguments, name: &str) -> Result<String, Error> {
         self.need(given, "variables")?;
-        match variables::is_name(name) {
+        let is_global = self.required.contains(&"include") && variables::is_global_name(name);
+        match is_global || variables::is_name(name) {
             true => Ok(name.to_ascii_lowercase()),
             false => given.refuse("expected the name of a variable"),
         }
@@ -169,7 +217,10 @@ impl Compiler {
                 ("elsif" | "else", _) => {
                     return refuse(line, format!("{} must follow if or elsif", call.name));
                 }
-                _ => block.push((line, self.command(call)?)),
+                _ => {
+                    let command = self.command(call);
+                    block.push((line, self.or_deferred(command, Command::Fail)?))
+                }
             }
             may_branch = goes_on;
         }
@@ -231,6 +282,10 @@ impl Compiler {
             "setflag" => self.flags(given, FlagEdit::Set)?,
             "addflag" => self.flags(given, FlagEdit::Add)?,
             "removeflag" => self.flags(given, FlagEdit::Remove)?,
+            "include" => self.include(given)?,
+            "return" => self.need(given, "include").map(|()| Command::Return)?,
+            "global" => self.global(given)?,
+            "error" => Command::Fail(self.need(given, "ihave").and_then(|()| given.string())?),
             "require" => return given.refuse("it must come before all other commands"),
             _ => return given.refuse("there is no such command"),
         };
@@ -239,7 +294,10 @@ impl Compiler {
 
     fn vacation(&self, given: &mut Arguments) -> Result<Vacation, Error> {
         let vacation = Vacation {
-            days: given.tagged("days", Arguments::number)?,
+            seconds: match given.tagged("days", Arguments::number)? {
+                Some(days) => Some(days.max(1).saturating_mul(DAY_SECONDS)),
+                None => self.option(given, ("seconds", "vacation-seconds"), Arguments::number)?,
+            },
             subject: given.tagged("subject", Arguments::string)?,
             from: given.tagged("from", Arguments::string)?,
             addresses: given
@@ -256,13 +314,17 @@ impl Compiler {
     }
 
     fn set(&self, given: &mut Arguments) -> Result<Command, Error> {
+        let quotings = [
+            ("quotewildcard", Modifier::QuoteWildcard),
+            ("quoteregex", Modifier::QuoteRegex),
+        ];
         let by_precedence: [&[_]; 4] = [
             &[("lower", Modifier::Lower), ("upper", Modifier::Upper)],
             &[
                 ("lowerfirst", Modifier::LowerFirst),
                 ("upperfirst", Modifier::UpperFirst),
             ],
-            &[("quotewildcard", Modifier::QuoteWildcard)],
+            &quotings[..1 + usize::from(self.required.contains(&"regex"))],
             &[("length", Modifier::Length)],
         ];
         let modifiers = by_precedence

@@ -9,8 +9,8 @@ use super::Run;
 use crate::html::without_tags;
 use crate::matching::{MatchType, Matcher};
 use crate::message::{addresses, is_of_type, spaced_value};
-use crate::program::{AddressPart, Source, Test};
-use crate::{Fuel, Problem};
+use crate::program::{AddressPart, Index, Source, Test};
+use crate::{Fuel, Message, Problem};
 
 /// Parsing addresses is slower than comparing.
 const UNITS_PER_PARSED_BYTE: usize = 8;
@@ -18,6 +18,13 @@ const UNITS_PER_FIELD: usize = 2;
 const UNITS_PER_DECODED_PART: usize = 128;
 /// As far as the decoder looks for the end of an encoded word.
 const MAX_UNITS_PER_WORD: usize = 1024;
+
+const ENVIRONMENT: [(&str, &str); 4] = [
+    ("name", "Candor"),
+    ("version", env!("CARGO_PKG_VERSION")),
+    ("location", "MS"),
+    ("phase", "during"),
+];
 
 type Values<'a> = Vec<Cow<'a, [u8]>>;
 
@@ -36,12 +43,49 @@ fn encoded_word_units(value: &[u8]) -> usize {
     memmem::find_iter(value, b"=?").map(units).sum()
 }
 
+fn owned<'a>(text: &str) -> Cow<'a, [u8]> {
+    Cow::Owned(text.into())
+}
+
+fn decoded<'a>(field: &Field<'a>, fuel: &mut Fuel) -> Result<Cow<'a, [u8]>, Problem> {
+    fuel.spend(Fuel::STEP + UNITS_PER_PARSED_BYTE * field.raw.len())?;
+    Ok(match spaced_value(field) {
+        Cow::Borrowed(plain) if plain.is_ascii() && !plain.contains(&b'=') => {
+            plain.trim_ascii().into()
+        }
+        value => {
+            fuel.spend(encoded_word_units(&value))?;
+            owned(candor_mime::decode_header(&value).trim_ascii())
+        }
+    })
+}
+
+fn add_addresses<'a>(
+    field: &Field<'a>,
+    part: AddressPart,
+    message: &Message,
+    fuel: &mut Fuel,
+    values: &mut Values<'a>,
+) -> Result<(), Problem> {
+    fuel.spend(Fuel::STEP + 4 * UNITS_PER_PARSED_BYTE * field.raw.len())?;
+    let mut addresses = addresses(&field.value()).peekable();
+    // What is no address can still be compared as a whole.
+    if addresses.peek().is_none() && part == AddressPart::All && !field.value().ends_with(b";") {
+        values.push(field.value());
+    }
+    values.extend(addresses.filter_map(|it| part.of(&it, message).map(owned)));
+    Ok(())
+}
+
 impl<'a> Run<'a> {
     pub(super) fn test(&mut self, test: &Test) -> Result<bool, Problem> {
         self.fuel.spend(Fuel::STEP)?;
         let folders = self.message.folders;
         Ok(match test {
             Test::Constant(holds) => *holds,
+            Test::Fail(why) => return Err(Problem::invalid(why)),
+            Test::Date(test) => self.date(test)?,
+            Test::Duplicate(test) => self.is_duplicate(test)?,
             Test::Not(test) => !self.test(test)?,
             Test::AllOf(tests) => !self.any_is(false, tests)?,
             Test::AnyOf(tests) => self.any_is(true, tests)?,
@@ -73,9 +117,13 @@ impl<'a> Run<'a> {
             Test::Compare {
                 source,
                 names,
+                index,
                 matcher,
                 keys,
-            } => self.compare(*source, names, *matcher, keys)?,
+            } => {
+                let values = self.values(*source, names, *index, *matcher)?;
+                self.any_matches(*source, values, *matcher, keys)?
+            }
         })
     }
 
@@ -88,24 +136,42 @@ impl<'a> Run<'a> {
         Ok(false)
     }
 
-    fn compare(
+    fn values(
         &mut self,
         source: Source,
         names: &[String],
+        index: Option<Index>,
         matcher: Matcher,
-        keys: &[String],
-    ) -> Result<bool, Problem> {
-        let (names, mut keys) = (self.expand_all(names)?, self.expand_all(keys)?);
-        let mut values = Values::new();
+    ) -> Result<Values<'a>, Problem> {
+        let (names, mut values) = (self.expand_all(names)?, Values::new());
         match source {
+            Source::Header | Source::Address(_) => {
+                values = self.field_values(source, &names, index)?
+            }
             Source::RawBody => values.extend(self.raw_body.map(Cow::from)),
             Source::BodyText | Source::BodyContent => {
                 self.add_parts(source, &names, &mut values)?
+            }
+            Source::Spam { is_percent } => {
+                let untested = (!matches!(matcher.kind, MatchType::Count(_))).then_some(0);
+                let score = self.spam_score(is_percent)?.or(untested);
+                values.extend(score.map(|it| owned(&it.to_string())));
             }
             _ => names
                 .iter()
                 .try_for_each(|name| self.add_values(source, name, &mut values))?,
         }
+        Ok(values)
+    }
+
+    pub(super) fn any_matches(
+        &mut self,
+        source: Source,
+        mut values: Values,
+        matcher: Matcher,
+        keys: &[String],
+    ) -> Result<bool, Problem> {
+        let mut keys = self.expand_all(keys)?;
         if let MatchType::Count(_) = matcher.kind {
             let counts_empty = !matches!(source, Source::Strings | Source::Envelope(_));
             let count = values
@@ -127,19 +193,47 @@ impl<'a> Run<'a> {
             source,
             Source::RawBody | Source::BodyText | Source::BodyContent
         );
+        if let MatchType::Regex = matcher.kind {
+            return self.any_regex_matches(&values, matcher, &keys, !is_body);
+        }
         let mut captures = Vec::new();
         for value in &values {
             for key in &keys {
                 if matcher.holds(value, key.as_bytes(), &mut captures, &mut self.fuel)? {
                     if !captures.is_empty() && !is_body {
                         self.fuel.spend(Fuel::STEP * captures.len())?;
-                        self.variables.capture(value, &captures);
+                        self.variables
+                            .capture(value, captures.into_iter().map(Some));
                     }
                     return Ok(true);
                 }
             }
         }
         Ok(false)
+    }
+
+    pub(super) fn field_values(
+        &mut self,
+        source: Source,
+        names: &[Cow<str>],
+        index: Option<Index>,
+    ) -> Result<Values<'a>, Problem> {
+        let (message, fuel, mut values) = (self.message, &mut self.fuel, Values::new());
+        for name in names {
+            fuel.spend(lookup_units(&self.fields, name))?;
+        }
+        let mut add = |field| match source {
+            Source::Address(part) => add_addresses(field, part, message, fuel, &mut values),
+            _ => decoded(field, fuel).map(|it| values.push(it)),
+        };
+        let mut named =
+            (names.iter()).flat_map(|name| self.fields.iter().filter(move |it| it.is(&**name)));
+        match index.map(|it| (it.is_positive(), it.unsigned_abs().get() as usize - 1)) {
+            None => named.try_for_each(add)?,
+            Some((true, skipped)) => named.nth(skipped).map_or(Ok(()), &mut add)?,
+            Some((false, skipped)) => named.nth_back(skipped).map_or(Ok(()), &mut add)?,
+        }
+        Ok(values)
     }
 
     fn add_values(
@@ -149,38 +243,11 @@ impl<'a> Run<'a> {
         values: &mut Values<'a>,
     ) -> Result<(), Problem> {
         let (message, fuel) = (self.message, &mut self.fuel);
-        let owned = |text: &str| Cow::Owned(text.as_bytes().to_vec());
         let part_of = |part: AddressPart, address: &str| part.of(address, message).map(owned);
-        fuel.spend(lookup_units(&self.fields, name))?;
-        let fields = self.fields.iter().filter(|it| it.is(name));
         match source {
-            Source::Header => {
-                for field in fields {
-                    fuel.spend(Fuel::STEP + UNITS_PER_PARSED_BYTE * field.raw.len())?;
-                    values.push(match spaced_value(field) {
-                        Cow::Borrowed(plain) if plain.is_ascii() && !plain.contains(&b'=') => {
-                            plain.trim_ascii().into()
-                        }
-                        value => {
-                            fuel.spend(encoded_word_units(&value))?;
-                            owned(candor_mime::decode_header(&value).trim_ascii())
-                        }
-                    });
-                }
-            }
-            Source::Address(part) => {
-                for field in fields {
-                    fuel.spend(Fuel::STEP + 4 * UNITS_PER_PARSED_BYTE * field.raw.len())?;
-                    let mut addresses = addresses(&field.value()).peekable();
-                    // What is no address can still be compared as a whole.
-                    if addresses.peek().is_none()
-                        && part == AddressPart::All
-                        && !field.value().ends_with(b";")
-                    {
-                        values.push(field.value());
-                    }
-                    values.extend(addresses.filter_map(|it| part_of(part, &it)));
-                }
+            Source::Environment => {
+                let item = ENVIRONMENT.iter().find(|it| it.0 == name);
+                values.extend(item.map(|it| owned(it.1)));
             }
             Source::Envelope(part) if name.eq_ignore_ascii_case("from") => {
                 values.extend(part_of(part, message.sender))

@@ -1,6 +1,7 @@
 //! The interpreter. It only collects actions, so a run that fails has done nothing.
 
 mod conditions;
+mod extended;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -10,7 +11,8 @@ use candor_mime::{Field, FlatPart};
 use crate::message::mailbox;
 use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Vacation};
 use crate::variables::{Variables, edit_flags};
-use crate::{Error, Fuel, MAX_SCRIPT_BYTES, Message, Problem, Response, Script};
+use crate::{Error, Fuel, MAX_SCRIPT_BYTES, Message, Problem, Response, Script, ScriptName};
+pub use extended::Tracked;
 
 pub const MAX_REDIRECTS: usize = 4;
 const MAX_FILINGS: usize = 32;
@@ -36,6 +38,8 @@ pub struct Outcome {
     /// If present, there is nothing else.
     pub rejection: Option<String>,
     pub response: Option<Response>,
+    /// What `duplicate` has asked for. The outcome holds only if [`Message::duplicates`] was right about each.
+    pub tracked: Vec<Tracked>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +72,17 @@ struct Run<'a> {
     outcome: Outcome,
     keeps_implicitly: bool,
     has_vacation: bool,
+    uses_captures: bool,
+    /// The included scripts that are running, and all that have been begun.
+    running: Vec<&'a ScriptName>,
+    begun: Vec<&'a ScriptName>,
+}
+
+/// How far a command ends the run.
+#[derive(PartialEq)]
+enum End {
+    OfScript,
+    OfAll,
 }
 
 impl Script {
@@ -83,6 +98,9 @@ impl Script {
             outcome: Outcome::default(),
             keeps_implicitly: true,
             has_vacation: false,
+            uses_captures: self.uses_captures,
+            running: Vec::new(),
+            begun: Vec::new(),
         };
         (run.fuel.spend(Fuel::STEP * run.fields.len())).map_err(|it| it.at(1))?;
         _ = run.block(&self.commands)?;
@@ -95,15 +113,29 @@ impl Script {
 }
 
 impl Run<'_> {
-    fn block(&mut self, block: &Block) -> Result<ControlFlow<()>, Error> {
+    fn block(&mut self, block: &Block) -> Result<ControlFlow<End>, Error> {
         for (line, command) in block {
             match command {
-                Command::Stop => return Ok(ControlFlow::Break(())),
+                Command::Stop => return Ok(ControlFlow::Break(End::OfAll)),
+                Command::Return => return Ok(ControlFlow::Break(End::OfScript)),
+                Command::Include {
+                    name,
+                    is_once,
+                    is_optional,
+                } => {
+                    if self
+                        .include(name, *is_once, *is_optional)
+                        .map_err(|it| it.at(*line))?
+                        == End::OfAll
+                    {
+                        return Ok(ControlFlow::Break(End::OfAll));
+                    }
+                }
                 Command::If(branches) => {
                     for (line, test, block) in branches {
                         if self.test(test).map_err(|it| it.at(*line))? {
-                            if self.block(block)?.is_break() {
-                                return Ok(ControlFlow::Break(()));
+                            if let end @ ControlFlow::Break(_) = self.block(block)? {
+                                return Ok(end);
                             }
                             break;
                         }
@@ -119,7 +151,21 @@ impl Run<'_> {
     fn act(&mut self, command: &Command) -> Result<(), Problem> {
         self.fuel.spend(Fuel::STEP)?;
         match command {
-            Command::If(_) | Command::Stop => unreachable!("a block runs these itself"),
+            Command::If(_) | Command::Stop | Command::Return | Command::Include { .. } => {
+                unreachable!("a block runs these itself")
+            }
+            Command::Fail(why) => {
+                return Err(Problem::Invalid(format!(
+                    "{:.200}",
+                    self.expand(why)?.replace(char::is_control, " ")
+                )));
+            }
+            Command::Global(names) => {
+                for name in names {
+                    self.fuel.spend(4 * Fuel::STEP + name.len())?;
+                    self.variables.declare_global(name)?;
+                }
+            }
             Command::Discard => self.keeps_implicitly = false,
             Command::Keep { flags } => self.outcome.keep = Some(self.flags(flags)?),
             Command::FileInto {

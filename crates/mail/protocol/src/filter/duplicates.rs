@@ -1,0 +1,69 @@
+//! What Sieve's `duplicate` knows of one delivery.
+//!
+//! An id is noted only after its message has been saved. So a failure can hide a duplicate, and never
+//! makes a message pass for the duplicate of one that was not saved.
+
+use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, SendingId};
+use candor_sieve::Tracked;
+
+use super::sending::id_of;
+use crate::MailService;
+
+/// For one script.
+pub(super) struct Duplicates {
+    /// The site's script and the account's each have their own ids.
+    owner: &'static [u8],
+    unix_seconds: u64,
+    asked: Vec<SendingId>,
+    pub found: Vec<String>,
+}
+
+impl Duplicates {
+    pub fn new(is_of_site: bool, unix_seconds: u64) -> Self {
+        let owner: &[u8] = if is_of_site { b"site" } else { b"own" };
+        Self {
+            owner,
+            unix_seconds,
+            asked: Vec::new(),
+            found: Vec::new(),
+        }
+    }
+
+    fn id(&self, tracked: &Tracked) -> SendingId {
+        id_of([b"duplicate", self.owner, tracked.id.as_bytes()])
+    }
+
+    /// True if the run took a duplicate for new, and must be repeated.
+    pub async fn look_up(
+        &mut self,
+        service: &impl MailService,
+        account: &Address,
+        tracked: &[Tracked],
+    ) -> Result<bool, Refusal> {
+        for tracked in tracked {
+            let (id, unix_seconds) = (self.id(tracked), self.unix_seconds);
+            if self.asked.contains(&id) {
+                continue;
+            }
+            self.asked.push(id);
+            let query = Operation::Query(Query::Seen { id, unix_seconds });
+            // The next run is the same up to this test, so there are only as many runs as ids.
+            if service.ask(account, query).await? == Answer::Seen(true) {
+                self.found.push(tracked.id.clone());
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The changes to make once the message is saved.
+    pub fn notes(&self, tracked: &[Tracked]) -> impl Iterator<Item = Change> {
+        let noted =
+            (tracked.iter()).filter(|it| it.counts_from_last || !self.found.contains(&it.id));
+        noted.map(|it| Change::NoteSeen {
+            id: self.id(it),
+            unix_seconds: self.unix_seconds,
+            kept_seconds: it.seconds,
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! Gathers the scripts that run for an account, with all that they may include.
+
+use bytes::Bytes;
+use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_sieve::{Error, ScriptName};
+
+use super::{Held, Settings};
+use crate::MailService;
+
+impl Settings {
+    /// Those that run for an account, in their order.
+    pub(crate) async fn scripts(
+        &self,
+        service: &impl MailService,
+        account: &Address,
+        own: Option<Bytes>,
+    ) -> Result<Vec<Held>, Refusal> {
+        let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
+        if let Some(source) = own {
+            match Box::pin(self.compile(account, source)).await? {
+                Ok(held) => scripts.push(held),
+                Err(error) => tracing::warn!(%account, %error, "a script no longer compiles"),
+            }
+        }
+        for script in scripts.iter_mut().filter(|it| !it.includes().is_empty()) {
+            Box::pin(self.add_included(service, account, script)).await?;
+        }
+        Ok(scripts)
+    }
+
+    async fn compile(
+        &self,
+        account: &Address,
+        source: Bytes,
+    ) -> Result<Result<Held, Error>, Refusal> {
+        (self.compiled)
+            .get(&self.turns, account, source, self.relay.is_some())
+            .await
+    }
+
+    async fn add_included(
+        &self,
+        service: &impl MailService,
+        account: &Address,
+        script: &mut Held,
+    ) -> Result<(), Refusal> {
+        let ask = |query| service.ask(account, Operation::Query(query));
+        let Answer::Scripts(own) = ask(Query::Scripts).await? else {
+            return Err(Refusal::Unavailable);
+        };
+        let mut wanted = script.includes().to_vec();
+        while let Some(name) = wanted.pop() {
+            let found = match &name {
+                _ if script.included.iter().any(|it| it.0 == name) => None,
+                ScriptName::Global(name) => {
+                    (self.global_scripts.get(name)).map(|it| Ok(Held::uncounted(it.clone())))
+                }
+                ScriptName::Personal(name) if !own.names.contains(name) => None,
+                ScriptName::Personal(name) => {
+                    match ask(Query::Script { name: name.clone() }).await? {
+                        Answer::Script(Ok(source)) => Some(self.compile(account, source).await?),
+                        _ => None,
+                    }
+                }
+            };
+            if let Some(Ok(held)) = &found {
+                script.needs = script.needs.with(held.needs);
+                wanted.extend_from_slice(held.includes());
+            }
+            script.included.extend(found.map(|it| (name, it)));
+        }
+        Ok(())
+    }
+}
