@@ -41,4 +41,20 @@ Expected to fail: `an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restor
 
 **Tests.** The simulator's `unraised_forcings`.
 
-**Left.** Two such forcings that knew nothing of each other are ordered by their nodes' clocks. If the later one's clock was behind the earlier one's time, the earlier wins. The simulator showed that with clocks 1,000 s apart.
+**Left then.** Two such forcings that knew nothing of each other are ordered by their nodes' clocks. If the later one's clock was behind the earlier one's time, the earlier wins. The simulator showed that with clocks 1,000 s apart.
+
+**Now it waits.** After etcd has forgotten both forcings, the copies find the same whichever clock was ahead, so no rule can choose.
+A node gives no vote for a claim that may rest on another forcing than its own copy's mail, unless a record that was never restored orders the two (`Context::contests`).
+Two nodes without a vote after a restore already make a database wait. `coordinator vouch` ends that, and `put-back` returns the mail that it sets aside.
+
+| Option | Outcome |
+|---|---|
+| Put both forcings into the votes | A vote's type is fixed until the upgrade is finished, and that needs the database online |
+| Judge by the watch's records | They do not show a restore. The copy's own reads do |
+| Ask only copies that are open | Built first. After a restart a node voted before its copy had opened, and claims went round with no reason shown |
+
+**Tests.** `two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator` and `they_wait_too_if_the_coordinator_went_back_unseen`.
+
+**Cost.** It waits with right clocks too.
+
+**No fix exists** if etcd goes back unseen to a backup that names the earlier forcing. That is, bit for bit, the state in which that forcing came later and etcd never went back.

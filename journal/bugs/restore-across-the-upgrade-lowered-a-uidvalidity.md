@@ -28,7 +28,4 @@ inherit this, or they would fall below a predecessor that a restore had brought 
 - An account that a clock over eight years ahead added goes back to before the finish. The bound was 48 days.
 - An address was deleted and added again before the finish. One restore shows its old account, and a later one the new.
 
-**Found beside it, and open.** A database's first timeline is named zero, so its first restore or forcing adds a whole lift. An account
-that has had one, moves, and has another is lifted twice. A third, to before the move, lowers it:
-`a_third_restore_to_before_a_move_raises_the_uid_validity`, an expected failure. Keeping the source's stamp is no fix: the target's next
-epoch can be just above the source's, and then a value repeats. An added database would have to begin in a timeline as high as any other's.
+**Found beside it.** [A moved account was lifted twice](moved-account-was-lifted-twice.md).

@@ -46,7 +46,7 @@ pub(super) enum Local {
     Wake(usize),
 }
 
-enum Copy {
+pub(super) enum Copy {
     Closed,
     Opening(Routine<Result<Store, StoreError>>),
     Open(Box<Database>),
@@ -74,7 +74,7 @@ pub(super) struct Process {
     pub dismissal: Option<(Assignment, bool)>,
     pub room: Room,
     pub enrolment: Enrolment,
-    copy: Copy,
+    pub copy: Copy,
     opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
     io_in_flight: usize,
@@ -304,9 +304,12 @@ impl Cluster {
         self.start_chore(node, true);
     }
 
+    /// Like the admin API, it waits only for applied log. Any other may yet be cut.
     pub(super) fn start_chore(&mut self, node: NodeId, verify: bool) {
-        let process = self.process(node);
-        if let Some(through) = process.replica().map(|copy| copy.store().end().position) {
+        let applied = |node| Some(self.status(node)?.applied);
+        let at_active = self.active().and_then(applied).unwrap_or_default();
+        if let Some(through) = applied(node).map(|own| own.max(at_active)) {
+            let process = self.process(node);
             process.verification = Verification::Running;
             let chore = Chore { through, verify };
             self.input(node, Input::Chore(ChoreId(0), chore));

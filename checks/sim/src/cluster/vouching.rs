@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use candor_replica::{Assignment, Input, NodeId, NodeMemory, Poll, Replica, Seen, Voters, Watched};
 
-use super::process::Local;
+use super::process::{Copy, Local};
 use super::world::Cluster;
 
 const SAVE_TIME: Duration = Duration::from_millis(2);
@@ -80,9 +80,17 @@ impl Cluster {
 
     pub(super) fn answer_poll(&mut self, node: NodeId, asker: NodeId, poll: &Poll) {
         let (database, voters) = (self.swarm.config.database, self.voters(node));
+        let is_contested = match &self.process(node).copy {
+            Copy::Open(it) => it.replica().contests(&poll.seen),
+            Copy::Opening(_) => poll.seen.has_forgotten_forcing(),
+            Copy::Closed => false,
+        };
         let memory = &mut self.nodes[node].device.memory;
         memory.note(database, &poll.seen);
-        if let Some(vote) = memory.vote(database, poll, &voters) {
+        if let Some(vote) = memory
+            .vote(database, poll, &voters)
+            .filter(|_| !is_contested)
+        {
             self.carry(
                 node,
                 asker,

@@ -305,7 +305,15 @@ impl Run {
         let is_restore = self.world.draw(3) == 0;
         for id in self.ids().filter(|_| is_restore || self.world.draw(2) == 0) {
             let disk = self.backups.borrow_mut().remove(&id).expect("each has one");
-            self.begin_timeline(id, &disk);
+            if is_restore {
+                self.begin_timeline(id, &disk);
+            } else {
+                // A forcing knows of no other database's timeline, unless a mover has told of it.
+                let own = self.world.state().group(id).assignment.epoch;
+                let above = own.max(self.world.state().forcing_floor);
+                let timeline = above.next_timeline(1_700_000_000);
+                group::begin_timeline(group::config(id), &disk, timeline.expect("there are more"));
+            }
             self.start(id, &disk, 0);
         }
     }

@@ -10,6 +10,7 @@ use candor_mail::{Answer, AttemptId, Call, Clock, Refusal, Request, SlotRange, T
 use candor_mover::Databases;
 use candor_replica::{Input, NodeId, PATROL, TICK};
 use candor_router::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
+use candor_store::Epoch;
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 
@@ -32,6 +33,7 @@ pub(super) struct State {
     pub groups: BTreeMap<DatabaseId, (Group, Route)>,
     /// The calls that a database has sent on to another.
     pub forwarded: u64,
+    pub forcing_floor: Epoch,
     calls: BTreeMap<u64, OpenCall>,
     results: BTreeMap<u64, Result<Answer, Refusal>>,
     last_number: u64,
@@ -160,6 +162,7 @@ impl World {
             databases: 1,
             groups: BTreeMap::new(),
             forwarded: 0,
+            forcing_floor: Epoch(0),
             calls: BTreeMap::new(),
             results: BTreeMap::new(),
             last_number: 0,
@@ -222,6 +225,12 @@ impl Databases for &World {
     async fn secure(&self, database: DatabaseId) -> Result<(), String> {
         self.until(|state| state.group(database).is_healthy().then_some(Ok(())))
             .await
+    }
+
+    async fn raise_forcings_above(&self, timeline: Epoch) -> Result<(), String> {
+        let floor = &mut self.state().forcing_floor;
+        *floor = timeline.max(*floor);
+        Ok(())
     }
 
     async fn sleep(&self, time: Duration) {

@@ -1,5 +1,6 @@
 //! 509fc70 forced a database on, and the copies that it left out start together with the others.
 
+use candor_replica::WaitReason;
 use candor_sim::cluster::MACHINES;
 
 use super::moves::{NEW, OTHER_NEW, move_copy};
@@ -8,6 +9,10 @@ use super::*;
 
 /// The second forcing knows nothing of the first, so their timelines are only a day apart.
 fn force_twice(cluster: &mut Cluster) -> [NodeId; 3] {
+    force_twice_apart(cluster, 24 * 3600)
+}
+
+fn force_twice_apart(cluster: &mut Cluster, seconds: i64) -> [NodeId; 3] {
     let [named, one, other] = NODES;
     cluster.judge_by_clients_alone();
     cluster.back_up_coordinator();
@@ -21,7 +26,7 @@ fn force_twice(cluster: &mut Cluster) -> [NodeId; 3] {
     cluster.wipe_disk(one);
     MACHINES
         .into_iter()
-        .for_each(|node| cluster.shift_calendar(node, 24 * 3600));
+        .for_each(|node| cluster.shift_calendar(node, seconds));
     cluster.lose_node_memories();
     force_after_a_restore(cluster, [one, other]);
     NODES
@@ -71,7 +76,46 @@ fn copies_on_a_forgotten_timeline_yield_to_them() {
     upgrade(force_twice, |_| {});
 }
 
+/// Whichever clock was ahead, the copies find the same at the upgrade, so no rule can choose.
+fn upgrade_after_two_forcings(seconds_apart: i64, harm_coordinator: fn(&mut Cluster)) {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    Sabotage::set(Some(Sabotage::KeepPlacementNumber));
+    let [_, one, other] = force_twice_apart(&mut cluster, seconds_apart);
+    cluster.run_for(4 * SECOND);
+    let timeline_of = |cluster: &Cluster, node| cluster.replica(node).store().timeline();
+    let later = timeline_of(&cluster, one);
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    Sabotage::set(None);
+    cluster.lose_node_memories();
+    harm_coordinator(&mut cluster);
+    cluster.set_load(false);
+    for _ in 0..2 {
+        MACHINES.into_iter().for_each(|node| cluster.kill(node));
+        MACHINES.into_iter().for_each(|node| cluster.start(node));
+        let goes_on = cluster.run_until(20 * SECOND, |it| it.active().is_some());
+        assert!(!goes_on, "a clock has chosen");
+        let reason = |node| Some(cluster.status(node)?.waiting?.reason);
+        let reasons = MACHINES.map(reason);
+        assert!(
+            reasons.contains(&Some(WaitReason::MayBeLeftOut)),
+            "{reasons:?}"
+        );
+    }
+    cluster.vouch_for_silent_nodes();
+    cluster.run_for(30 * SECOND);
+    let active = cluster.active().expect("it waits");
+    assert_eq!(timeline_of(&cluster, active) == later, seconds_apart > 0);
+    assert_delivers_within(&mut cluster, one, 3 * SECOND);
+}
+
 #[test]
-fn copies_on_a_forgotten_timeline_yield_though_the_coordinator_was_restored() {
-    upgrade(force_twice, Cluster::restore_coordinator_visibly);
+fn two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator() {
+    for seconds_apart in [24 * 3600, -1000, -24 * 3600] {
+        upgrade_after_two_forcings(seconds_apart, Cluster::restore_coordinator_visibly);
+    }
+}
+
+#[test]
+fn they_wait_too_if_the_coordinator_went_back_unseen() {
+    upgrade_after_two_forcings(-1000, Cluster::restore_coordinator);
 }

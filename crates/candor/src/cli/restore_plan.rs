@@ -57,6 +57,7 @@ impl PlanOptions {
             key_file: key_file.map(std::path::absolute).transpose()?,
             history: old.name(),
             at_unix_ms: self.at,
+            bounds: history.bounds(),
             accept_data_loss: self.accept_data_loss,
             added_databases: growth.members.added_databases,
             left_empty: growth.empty,

@@ -1,13 +1,13 @@
 //! What `candor restore` does about the databases that a cluster was given after it was made.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use candor_admin_api::growth::archived::slot_table;
 use candor_archive::{ArchiveError, History, UnixMs};
 use candor_cluster::{AddedDatabase, FirstRacks, Layout, Membership};
 use candor_disk::DatabaseId;
-use candor_mail::SlotRange;
+use candor_mail::{SlotRange, SlotTable};
 
 use super::archive::archived_identity;
 
@@ -20,37 +20,23 @@ pub struct RestoredGrowth {
     pub empty: BTreeSet<DatabaseId>,
 }
 
-/// Adds the databases to `layout`. The running cluster settles which of them has each slot.
+/// Adds the databases to `layout`, and sets the bounds of `history`.
+/// The running cluster settles which of them has each slot.
 pub async fn plan(
     history: &History,
     layout: &Layout,
     at: UnixMs,
     accepts_loss: bool,
 ) -> anyhow::Result<RestoredGrowth> {
-    let mut count = history.database_count().await?;
-    let (mut empty, mut needed) = (BTreeSet::new(), BTreeSet::new());
-    let mut database = DatabaseId(0);
-    let has_grown = count > layout.databases || has_tables(history, layout, at).await;
-    while has_grown && database.0 < count {
-        let identity = archived_identity(history, database);
-        let table = match history.snapshot(database, identity, at).await {
-            Err(ArchiveError::NoRestorePoint { .. }) if database.0 >= layout.databases => {
-                empty.insert(database);
-                Ok(None)
-            }
-            // Restoring that database tells what is wrong.
-            Err(_) if accepts_loss => Ok(None),
-            snapshot => slot_table(snapshot?).await,
-        };
-        let table = table.or_else(|error| accepts_loss.then_some(None).ok_or(error))?;
-        for (_, state) in table.iter().flat_map(|it| it.within(SlotRange::ALL)) {
-            if let Some(owner) = state.handover.map(|it| it.owner) {
-                count = count.max(owner.0 + 1);
-                needed.extend((!state.is_kept()).then_some(owner));
-            }
-        }
-        database.0 += 1;
-    }
+    history.pin_timeline_floor().await?;
+    let Tables {
+        count,
+        tables,
+        empty,
+    } = Tables::read(history, layout, at, accepts_loss).await?;
+    let states = tables.values().flat_map(|it| it.within(SlotRange::ALL));
+    let not_kept = states.filter(|it| !it.1.is_kept());
+    let needed = BTreeSet::from_iter(not_kept.filter_map(|it| Some(it.1.handover?.owner)));
     if let Some(database) = empty.intersection(&needed).next().filter(|_| !accepts_loss) {
         bail!(
             "accounts had moved to database {database}, and the archive has nothing of it for that \
@@ -73,6 +59,94 @@ pub async fn plan(
     };
     layout.added.learn(&members.added_databases);
     Ok(RestoredGrowth { members, empty })
+}
+
+/// The tables of slots, as they will be restored.
+#[derive(Default)]
+struct Tables {
+    count: u32,
+    tables: BTreeMap<DatabaseId, SlotTable>,
+    empty: BTreeSet<DatabaseId>,
+}
+
+impl Tables {
+    async fn read(
+        history: &History,
+        layout: &Layout,
+        at: UnixMs,
+        accepts_loss: bool,
+    ) -> anyhow::Result<Self> {
+        let pin = async |databases| match at {
+            UnixMs::LATEST => history.pin_ends(databases).await,
+            _ => Ok(Vec::new()),
+        };
+        let mut unread = Vec::from_iter((0..layout.databases).map(DatabaseId));
+        pin(unread.clone()).await?;
+        // Counted after that, since a database is in the archive before it is given a slot.
+        let count = history.database_count().await?;
+        let (mut found, mut pinned) = (
+            Self {
+                count,
+                ..Self::default()
+            },
+            layout.databases,
+        );
+        if count == layout.databases && !has_tables(history, layout, at).await {
+            return Ok(found);
+        }
+        while !unread.is_empty() {
+            for database in unread {
+                let read = found.read_one(history, database, at).await;
+                // Restoring that database tells what is wrong.
+                read.or_else(|error| accepts_loss.then_some(()).ok_or(error))?;
+            }
+            let added = Vec::from_iter((pinned..found.count).map(DatabaseId));
+            pinned = found.count;
+            unread = match added.is_empty() {
+                false => pin(added.clone()).await.map(|_| added)?,
+                // A source forgets accounts only once their target has archived them.
+                true => pin(found.behind_their_sources()).await?,
+            };
+        }
+        Ok(found)
+    }
+
+    async fn read_one(
+        &mut self,
+        history: &History,
+        database: DatabaseId,
+        at: UnixMs,
+    ) -> anyhow::Result<()> {
+        let is_added = database.0 >= history.description().databases;
+        let identity = archived_identity(history, database);
+        self.empty.remove(&database);
+        let table = match history.snapshot(database, identity, at).await {
+            Err(ArchiveError::NoRestorePoint { .. }) if is_added => {
+                self.empty.insert(database);
+                None
+            }
+            snapshot => slot_table(snapshot?).await?,
+        };
+        let runs = table.iter().flat_map(|it| &it.runs);
+        let owners = runs.filter_map(|it| Some(it.1.handover?.owner));
+        self.count = owners.map(|it| it.0 + 1).fold(self.count, u32::max);
+        self.tables.extend(table.map(|it| (database, it)));
+        Ok(())
+    }
+
+    /// The databases that have yet to get slots whose accounts their source no longer holds.
+    fn behind_their_sources(&self) -> Vec<DatabaseId> {
+        let states = self
+            .tables
+            .values()
+            .flat_map(|it| it.within(SlotRange::ALL));
+        let behind = states.filter_map(|(slots, state)| {
+            let handover = state.handover.filter(|_| state.held.is_none())?;
+            let knows = |it: &SlotTable| it.within(slots).all(|it| it.1.number() >= state.number());
+            (!self.tables.get(&handover.owner).is_some_and(knows)).then_some(handover.owner)
+        });
+        Vec::from_iter(BTreeSet::from_iter(behind))
+    }
 }
 
 /// The archive may lack every added database. But each of the first ones got a table before the growth.

@@ -46,6 +46,11 @@ impl<D: Databases> Mover<D> {
         {
             self.secure(target.id).await?;
         }
+        // The accounts' UIDVALIDITYs go on counting from the source's timeline.
+        if source.timeline > target.timeline {
+            let raised = self.0.raise_forcings_above(source.timeline).await;
+            raised.map_err(MoveError::NoCoordinator)?;
+        }
         let mut counts = BTreeMap::<u16, usize>::new();
         for address in self
             .addresses(source.id, Urgency::Background, &[wanted.slots])

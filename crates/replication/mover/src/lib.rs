@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
+use candor_store::Epoch;
 
 pub use evening::{SlotMove, moves_to_even};
 pub use mover::Mover;
@@ -35,6 +36,12 @@ pub trait Databases: Sync {
     /// Succeeds once its three copies and any archive have all that it had saved at the call.
     fn secure(&self, database: DatabaseId) -> impl Future<Output = Result<(), String>> + Send;
 
+    /// From its success on, any database that is forced on begins a timeline above this one.
+    fn raise_forcings_above(
+        &self,
+        timeline: Epoch,
+    ) -> impl Future<Output = Result<(), String>> + Send;
+
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> + Send;
 
     fn new_attempt(&self) -> AttemptId;
@@ -53,6 +60,8 @@ pub enum MoveError {
     LongChange(DatabaseId),
     #[error("database {0} is not complete on its three copies and in any archive: {1}")]
     NotSecure(DatabaseId, String),
+    #[error("the coordinator takes no writes: {0}")]
+    NoCoordinator(String),
     #[error("the databases' slots keep changing")]
     Restless,
 }

@@ -72,6 +72,8 @@ pub(super) async fn run(
                  Bring the archive back, or add --without-archive"
             ))
         })?;
+        let of_sources = admin.overseer.membership().highest_source_timeline;
+        let floor = floor.max(of_sources.unwrap_or_default());
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
     }
     Ok(Json(report))

@@ -174,6 +174,15 @@ impl History {
 
     /// One for each timeline. `None` if the archive has no label: what wrote it made no marks.
     pub(crate) async fn marks(&self, of: DatabaseId) -> Result<Option<Vec<CompletenessMark>>> {
+        let marks = self.marks_where(|it| it.database == of).await?;
+        Ok(marks.map(merged))
+    }
+
+    /// As each node has saved them.
+    pub(crate) async fn marks_where(
+        &self,
+        is_wanted: impl Fn(&CompletenessMark) -> bool,
+    ) -> Result<Option<Vec<CompletenessMark>>> {
         let Some(label) = self.label().await? else {
             return Ok(None);
         };
@@ -184,7 +193,7 @@ impl History {
         let found: Vec<_> = reads.buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
         let found = (found.into_iter().flatten()).filter(|it| it.saved.archive == label.id);
         let marks = found.flat_map(|it| it.marks);
-        Ok(Some(merged(marks.filter(|it| it.database == of))))
+        Ok(Some(marks.filter(is_wanted).collect()))
     }
 
     async fn marks_in(&self, object: String) -> Result<Option<NodeMarks>> {

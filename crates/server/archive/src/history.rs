@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::error::damage;
 use crate::format::Refusal;
-use crate::read::{Caches, Served, When};
+use crate::read::{Caches, RestoreBounds, Served, When};
 use crate::{
     ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
 };
@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub description: Description,
     key: Key,
     pub caches: Caches,
+    pub bounds: Mutex<RestoreBounds>,
     pub page_sets: Semaphore,
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
@@ -63,6 +64,7 @@ impl History {
             description,
             key,
             caches: Caches::default(),
+            bounds: Mutex::default(),
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
@@ -232,11 +234,20 @@ impl History {
 
     /// With those that were added to the cluster, as far as any of them has archived anything.
     pub async fn database_count(&self) -> Result<u32> {
-        let folders = self
-            .bucket()
-            .list(&self.description().name())
-            .await?
-            .folders;
+        self.databases_of(&self.description().name()).await
+    }
+
+    /// The same, of the history that has most.
+    pub(crate) async fn most_databases(&self) -> Result<u32> {
+        let (folders, mut most) = (self.bucket().list("").await?.folders, 0);
+        for name in folders.iter().filter(|it| is_id(it)) {
+            most = self.databases_of(name).await?.max(most);
+        }
+        Ok(most)
+    }
+
+    async fn databases_of(&self, history: &str) -> Result<u32> {
+        let folders = self.bucket().list(history).await?.folders;
         let numbers = (folders.iter()).filter_map(|it| it.strip_prefix("db")?.parse::<u16>().ok());
         Ok((numbers.map(|it| u32::from(it) + 1)).fold(self.description().databases, u32::max))
     }

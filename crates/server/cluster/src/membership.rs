@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_replica::NodeId;
+use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::PublicLinkKey;
@@ -32,6 +33,9 @@ pub struct Membership {
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
+    /// The highest timeline that accounts have left for a lower one. Every forcing goes above it. Level 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highest_source_timeline: Option<Epoch>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -75,7 +79,11 @@ impl Membership {
             has_later_order |= changes > *own;
             *own = changes.max(*own);
         }
-        has_later_order || before != size(self)
+        let has_higher_source = other.highest_source_timeline > self.highest_source_timeline;
+        if has_higher_source {
+            self.highest_source_timeline = other.highest_source_timeline;
+        }
+        has_later_order || has_higher_source || before != size(self)
     }
 
     pub fn is_empty(&self) -> bool {

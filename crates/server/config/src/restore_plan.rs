@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use candor_archive::UnixMs;
+use candor_archive::{RestoreBounds, UnixMs};
 use candor_cluster::AddedDatabase;
 use candor_disk::DatabaseId;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub struct RestorePlan {
     pub history: String,
     /// By default, the latest.
     pub at_unix_ms: Option<UnixMs>,
+    #[serde(default)]
+    pub bounds: RestoreBounds,
     pub accept_data_loss: bool,
     /// Those that the archived cluster had grown by.
     pub added_databases: Vec<AddedDatabase>,

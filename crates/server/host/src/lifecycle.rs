@@ -16,9 +16,18 @@ use crate::copy::{HostedCopy, Need, Work};
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(8);
 
-pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
+/// The copy counts as opening from this call on.
+pub(crate) fn keep_running(host: Host, copy: Arc<HostedCopy>) -> impl Future<Output = ()> {
+    let first_opening = Some(host.0.memory.openings.subscribe());
+    keep_opening(host, copy, first_opening)
+}
+
+async fn keep_opening(
+    host: Host,
+    copy: Arc<HostedCopy>,
+    mut first_opening: Option<tokio::sync::watch::Receiver<()>>,
+) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
-    let mut first_opening = Some(host.0.memory.openings.subscribe());
     host.0.memory.await_loaded().await;
     if let Some(restoring) = &host.0.restoring {
         // A restored copy has no forcing to tell of, and the node must vote before it is whole.

@@ -301,6 +301,7 @@ impl Host {
 
 /// The coordinator may have forgotten the copies that were moved here.
 pub(crate) async fn find_moved_copies(host: Host) {
+    let _opening = host.0.memory.openings.subscribe();
     for database in host.0.volumes.databases() {
         host.attend(database, false);
     }

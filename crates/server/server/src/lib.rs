@@ -230,6 +230,7 @@ fn restore_source(
         key: read_archive_key(plan.key_file.as_deref())?,
         history: plan.history,
         at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
+        bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),

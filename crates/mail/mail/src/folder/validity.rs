@@ -9,6 +9,10 @@
 //! is above the stamp's. Each timeline's lift is well above those of all before it, given up or not.
 //! That takes no write and no clock: the log says which timeline it is in, on every copy alike.
 //!
+//! A moved account shows in its target's later timelines what it would have shown at its source, so
+//! that a restore to either side of the move raises it. Forcings and restores begin those timelines
+//! above the source's. One that is not would repeat values, and so counts from the new stamp.
+//!
 //! An account of level 1 counts from each new timeline's first epoch instead. A restore can always
 //! bring it back as it was before `stamping`. So it, and each later account of its address, *keeps
 //! up with epochs*: a new timeline shows the higher of what the two rules give.
@@ -51,8 +55,12 @@ impl Listing {
         match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,
             Some(stamp) => {
-                let shift =
-                    (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(lift(stamp));
+                let own = self.arrival.own_timeline;
+                let follows_own = self.arrival.lifts_from_own_timeline
+                    && timeline != stamp
+                    && timeline.starts_timeline(own);
+                let base = lift(if follows_own { own } else { stamp });
+                let shift = (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(base);
                 let is_overtaken = self.keeps_up_with_epochs
                     && timeline != stamp
                     && self.inbox.0.wrapping_add(shift) < timeline.0;

@@ -60,6 +60,7 @@ impl Listing {
                 .served_seconds(head.served_seconds)
                 .wrapping_sub(served),
             may_lack_history: Some(head.may_lack_history),
+            lifts_from_own_timeline: false,
         };
     }
 }

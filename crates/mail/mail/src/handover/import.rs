@@ -9,9 +9,11 @@ use super::{bounded, erase};
 use crate::account::{directory, disk_space, graveyard, limits};
 use crate::job::{Result, Stop, Time};
 use crate::outbox::{self, schedule};
-use crate::schema::{Former, Intent, Listing, keys, records};
+use crate::schema::{Former, Intent, Listing, keys, level, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Handover, Import, MAX_COPIED_ROWS, SlotRange};
+
+const LEVEL_OF_OWN_LIFTS: u64 = 4;
 
 /// `slots` are those of the inflow. No other account may be touched.
 pub(super) fn take(
@@ -104,6 +106,7 @@ fn adopt(
     let (timeline, skips) = again.map_or((now.timeline, now.skips), |it| (it.timeline, it.skips));
     let served_seconds = expiry::served_seconds(pages, now)?;
     listing.arrive(head, timeline, skips, served_seconds);
+    listing.arrival.lifts_from_own_timeline = level::allows(pages, LEVEL_OF_OWN_LIFTS)?;
     if listing.root.is_some() {
         listing.root = directory::find(pages, address)?.and_then(|it| it.root);
         let root = (listing.root).ok_or_else(|| Stop::invalid("its rows have not been copied"))?;

@@ -18,6 +18,8 @@ record! {
         4 => served_seconds_offset: u64,
         /// As `doubt` said at its source.
         5 => may_lack_history: Option<bool>,
+        /// Later timelines raise its UIDVALIDITYs from `own_timeline`, not from `arrived_in`. Level 4.
+        6 => lifts_from_own_timeline: bool,
     }
 }
 

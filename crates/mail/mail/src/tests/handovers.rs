@@ -315,18 +315,19 @@ fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_ope
     assert!(convert(&mut target));
 }
 
-// Known issue, expected to fail: the target's first new timeline lifts the account a second time.
+fn timeline_after(epoch: Epoch) -> Epoch {
+    epoch.next_timeline(1_800_000_000).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "its UIDVALIDITY fell")]
 fn a_third_restore_to_before_a_move_raises_the_uid_validity() {
     let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
-    let next = |epoch: Epoch| epoch.next_timeline(1_800_000_000).unwrap();
-    let first = next(Epoch(9));
+    let first = timeline_after(Epoch(9));
     source.lead_in(first);
     source.copy_ann_to(&mut target);
-    target.lead_in(next(first));
+    target.lead_in(timeline_after(first));
     assert!(target.validity(INBOX).0 > source.validity(INBOX).0);
-    source.lead_in(next(next(first)));
+    source.lead_in(timeline_after(timeline_after(first)));
     let rose = source.validity(INBOX).0 > target.validity(INBOX).0;
     assert!(rose, "its UIDVALIDITY fell");
 }
@@ -342,4 +343,17 @@ fn tails_stay_packed_and_the_target_closes_their_gaps() {
     assert!(target.allocated() < 36);
     inbox.lone = target;
     inbox.assert_whole();
+}
+
+#[test]
+fn a_target_that_is_forced_on_below_its_sources_timeline_repeats_no_uid_validity() {
+    let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    let first = timeline_after(Epoch(9));
+    source.lead_in(timeline_after(first));
+    source.copy_ann_to(&mut target);
+    let mut shown = source.validity(INBOX).0;
+    for timeline in [first, timeline_after(first)] {
+        target.lead_in(timeline);
+        assert!(std::mem::replace(&mut shown, target.validity(INBOX).0) < shown);
+    }
 }

@@ -83,7 +83,9 @@ pub enum WaitReason {
     NoQuorum,
     #[error(
         "the coordinator has gone back to a backup, and the database may have been forced on with \
-         two of these nodes since. Start them. If they are lost, see `candor coordinator vouch`"
+         two of these nodes since. Start them. If they are lost, see `candor coordinator vouch`. \
+         If they are up, they hold mail of another forcing, which may be the later one: that \
+         command sets it aside, and `candor database put-back` returns it"
     )]
     MayBeLeftOut,
     #[error(

@@ -14,7 +14,11 @@ impl Context {
     /// The timeline of this copy's log, if an unraised forcing began it and took mail. Only a forcing
     /// raises the record's version, and only a published active logs that.
     fn unraised_timeline(&self) -> Option<Epoch> {
-        (self.store.end().mark >= LEAST_RAISED && self.placement.number < LEAST_RAISED)
+        (self.forced_timeline()).filter(|_| self.placement.number < LEAST_RAISED)
+    }
+
+    fn forced_timeline(&self) -> Option<Epoch> {
+        (self.store.end().mark >= LEAST_RAISED)
             .then(|| self.store.committed_timeline())
             .filter(|&timeline| timeline > Epoch(0))
     }
@@ -55,11 +59,36 @@ impl Context {
             && self.placement.copies.contains(&self.me)
         {
             self.placement.number += first_number(timeline);
+            self.quorum.has_forgotten_forcing = true;
         }
+    }
+
+    /// Whether `claim` may rest on another forcing than this copy's mail, with nothing but the two
+    /// clocks to tell which came later. Only a record that was never restored can tell that.
+    pub fn contests(&self, claim: &Seen) -> bool {
+        let Some(timeline) = self.forced_timeline() else {
+            return false;
+        };
+        let record = self.coordinator.known.as_ref();
+        let is_ordered = record.is_some_and(|it| !it.doubted && it.published_epoch >= timeline);
+        let is_outnumbered = claim.placement_number >= first_number(timeline) + VERSIONS_PER_EPOCH;
+        let is_rival = match claim.copies.contains(&self.me) {
+            true => {
+                is_outnumbered && claim.published < timeline && self.quorum.has_forgotten_forcing
+            }
+            false => is_outnumbered || claim.published > timeline,
+        };
+        is_rival && !is_ordered
     }
 }
 
 impl Seen {
+    /// Whether its placement comes from a forcing that the record has not published.
+    pub fn has_forgotten_forcing(&self) -> bool {
+        let published = u64::from(self.published.0) * VERSIONS_PER_EPOCH;
+        self.placement_number > published + LEAST_RAISED / 2
+    }
+
     /// Whether this only tells of a forcing that `record` knows, though its number is not raised yet.
     pub(crate) fn is_forcing_known_to(&self, record: &Assignment) -> bool {
         record.placement_number < LEAST_RAISED

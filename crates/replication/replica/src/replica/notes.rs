@@ -18,6 +18,11 @@ impl Replica {
         self.cx.unremembered_forcing()
     }
 
+    /// If so, the node gives no vote, so that the database waits for an operator.
+    pub fn contests(&self, claim: &crate::Seen) -> bool {
+        self.cx.contests(claim)
+    }
+
     /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.
     pub fn skips(&self) -> u64 {
         match &self.role {

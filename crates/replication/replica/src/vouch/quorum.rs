@@ -85,6 +85,8 @@ pub(crate) struct Quorum {
     pub voters: Voters,
     /// All that the nodes have told.
     pub latest: Seen,
+    /// This copy has an unraised forcing that the coordinator had forgotten.
+    pub has_forgotten_forcing: bool,
     poll: Option<Poll>,
     polled_at: Duration,
     /// The highest version and the last watch that each node has answered, while its link lasts.

@@ -3,19 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use candor_cluster::{Coordinator, CoordinatorError, Orders};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
 use candor_mover::Databases;
+use candor_store::Epoch;
 use tokio::time::{sleep, timeout};
 
 use crate::archive::{flush_one, saved_through};
 use crate::status::Survey;
 
+const LEVEL_OF_SOURCE_TIMELINES: u64 = 4;
 const COPIES_TIMEOUT: Duration = Duration::from_secs(15);
 const COPIES_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(super) struct HostDatabases(pub Host);
+#[derive(Clone)]
+pub(super) struct HostDatabases(pub Host, pub Coordinator);
 
 impl Databases for HostDatabases {
     fn count(&self) -> u32 {
@@ -53,6 +57,17 @@ impl Databases for HostDatabases {
         };
         let waited = timeout(COPIES_TIMEOUT, all_have_it).await;
         waited.map_err(|_| "one of its copies is down or behind".to_owned())
+    }
+
+    async fn raise_forcings_above(&self, timeline: Epoch) -> Result<(), String> {
+        let timeline = (self.0.level() >= LEVEL_OF_SOURCE_TIMELINES).then_some(timeline);
+        let raise = |orders: &mut Orders| {
+            let highest = &mut orders.members.highest_source_timeline;
+            *highest = timeline.max(*highest);
+            Ok::<_, CoordinatorError>(())
+        };
+        let raised = self.1.change_orders(raise).await;
+        raised.map(drop).map_err(|it| it.to_string())
     }
 
     async fn sleep(&self, time: Duration) {

@@ -21,7 +21,7 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORTS_AT_ONCE: usize = 16;
 
 pub(crate) fn start(host: &Host, coordinator: &Coordinator) {
-    let mover = || Mover(HostDatabases(host.clone()));
+    let mover = || Mover(HostDatabases(host.clone(), coordinator.clone()));
     tokio::spawn(grow_when_ordered(mover(), coordinator.clone()));
     tokio::spawn(follow_owners(mover(), coordinator.clone()));
     tokio::spawn(settle_own_databases(mover()));
@@ -146,7 +146,7 @@ async fn settle(mover: &Mover<HostDatabases>, own: DatabaseId) -> Result<(), Mov
     tracing::info!("the databases have compared their slots");
     // Accounts that had left have come back with a database that was set back.
     if reports.iter().any(|it| !it.is_settled && it.timeline.0 > 0) {
-        let mover = Mover(HostDatabases(mover.0.0.clone()));
+        let mover = Mover(mover.0.clone());
         tokio::spawn(async move {
             if let Err(problem) = mover.clear_up().await {
                 tracing::warn!(%problem, "run `candor database grow` later, to clear up");

@@ -119,7 +119,10 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
 }
 
 fn mover(admin: &Admin) -> Mover<HostDatabases> {
-    Mover(HostDatabases(admin.host().clone()))
+    Mover(HostDatabases(
+        admin.host().clone(),
+        admin.coordinator.clone(),
+    ))
 }
 
 fn cannot_grow(why: impl ToString) -> ApiError {

@@ -1,6 +1,7 @@
 //! Getting things out of the archive. It needs no running copy.
 
 mod audit;
+mod bounds;
 mod caches;
 mod choice;
 mod find;
@@ -12,6 +13,7 @@ mod tails;
 
 pub use audit::Audit;
 pub(crate) use audit::Defects;
+pub use bounds::RestoreBounds;
 pub(crate) use caches::Caches;
 pub(crate) use choice::{Served, When};
 pub use find::OwnLog;

@@ -9,6 +9,7 @@ use candor_disk::DatabaseId;
 use candor_store::{Identity, LogPoint, Position, Record};
 use futures_util::{StreamExt, stream};
 
+use super::bounds::End;
 use crate::error::damage;
 use crate::format::{Manifest, SegmentName, SetKind, SetName};
 use crate::rules::{Chain, doubt_about, is_clearly_after};
@@ -26,6 +27,7 @@ pub(super) struct Point {
     /// All from the set's start on.
     segments: Vec<SegmentName>,
     at: UnixMs,
+    pinned_end: Option<End>,
     /// The page sets prove that the log was uploaded this far.
     uploaded: Position,
     /// A log that ends before this lacks what a later timeline has of that time.
@@ -91,13 +93,15 @@ impl History {
         // Before any listing, which then has all that they vouch for.
         let marks = self.marks(database).await?;
         let epochs = self.timelines(database).await?.into_iter();
-        let timelines =
+        let mut timelines =
             Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
         // The latest state is in the newest timeline that was marked, also if none of that is left.
         let newest = marks.iter().flatten().map(|it| it.timeline).max();
         let lost = newest
             .filter(|&it| at == UnixMs::LATEST && Some(it) > timelines.first().map(|it| it.epoch))
             .map(|it| Flaw::Missing.of(&Timeline::new(self, database, identity, it).prefix));
+        let pinned_end = self.pinned_end(database);
+        timelines.retain(|it| pinned_end.is_none_or(|end| it.epoch <= end.timeline));
         for (number, timeline) in timelines.iter().enumerate() {
             if let Some(next) = &begun
                 && number + 1 < timelines.len()
@@ -109,7 +113,8 @@ impl History {
             sets.retain(|set| set.kind != SetKind::Partial);
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
             let mut uploaded = sets.iter().map(|set| set.through).max().unwrap_or_default();
-            sets.retain(|set| set.time <= at);
+            let last = last_position(pinned_end, timeline);
+            sets.retain(|set| set.time <= at && set.through <= last);
             let (mut timeline, mut doubt, mut sequels) = (timeline.clone(), None, Vec::new());
             if let Some(next) = begun.take()
                 && timeline.last_change().await?.is_none_or(|it| it.time <= at)
@@ -159,6 +164,7 @@ impl History {
                     set,
                     segments,
                     at,
+                    pinned_end,
                     uploaded,
                     succeeded_at: if sequels.is_empty() {
                         succeeded_at
@@ -195,6 +201,10 @@ impl History {
         }
         Err(ArchiveError::NoRestorePoint { database, earliest })
     }
+}
+
+fn last_position(pinned_end: Option<End>, log: &Timeline) -> Position {
+    (pinned_end.filter(|it| it.timeline == log.epoch)).map_or(ENDLESS, |it| it.log)
 }
 
 impl Point {
@@ -254,10 +264,12 @@ impl Point {
 
     /// The log in doubt after a replay that has `reached` the very end of the archive.
     pub async fn tail(&self, reached: &Reached) -> Result<Vec<Record>> {
-        match (self.timeline.and_sequels().last(), &reached.obstacle) {
-            (Some(log), None) if self.at == UnixMs::LATEST => log.tail_after(reached.point).await,
-            _ => Ok(Vec::new()),
-        }
+        let mut tail = match (self.timeline.and_sequels().last(), &reached.obstacle) {
+            (Some(log), None) if self.at == UnixMs::LATEST => log.tail_after(reached.point).await?,
+            _ => Vec::new(),
+        };
+        tail.retain(|it| (self.pinned_end).is_none_or(|end| Some(it.position()) < end.tail));
+        Ok(tail)
     }
 
     fn mark(&self, log: &Timeline) -> Option<&CompletenessMark> {
@@ -311,6 +323,9 @@ impl Point {
             };
             let from = reached.point.position;
             for record in segment.records.iter().filter(|it| it.position() >= from) {
+                if record.position() >= last_position(self.pinned_end, log) {
+                    return Ok(Stop::AtTime);
+                }
                 let time = segment.time_of(record, name).unwrap_or_default();
                 if time > self.at && record.position() >= self.set.through {
                     let later = chain.segments.partition_point(|it| it.end <= name.end);

@@ -133,7 +133,7 @@ impl History {
     /// Writes empty copies in a new timeline, so that they are not taken for a database that never
     /// had accounts.
     pub async fn leave_empty(&self, config: Config, disks: &[&dyn Disk]) -> Result<()> {
-        let epoch = new_timeline(UnixMs::now(), self.last_timeline(config.database).await?);
+        let epoch = new_timeline(UnixMs::now(), self.timeline_floor(config.database).await?);
         let image = MapDraft::default().branch(LogPoint::GENESIS, epoch, config.identity, &[]);
         let image = image.expect("an empty map is the first log's");
         for &disk in disks {
@@ -178,7 +178,7 @@ impl Copies<'_> {
         }
         self.write_out()?;
 
-        let last = timeline.history.last_timeline(database).await?;
+        let last = timeline.history.timeline_floor(database).await?;
         let epoch = new_timeline(UnixMs::now(), last.max(reached.point.last.epoch));
         let lost_pages = Vec::from_iter(self.lost);
         let image = (self.map).branch(reached.point, epoch, self.config.identity, &lost_pages);

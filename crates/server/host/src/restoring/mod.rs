@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_archive::{ArchiveError, Bucket, History, Key, UnixMs};
+use candor_archive::{ArchiveError, Bucket, History, Key, RestoreBounds, UnixMs};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::LIFT_STEP_SECONDS;
 use candor_replica::NodeId;
@@ -47,6 +47,7 @@ pub struct RestoreSource {
     pub key: Key,
     pub history: String,
     pub at: UnixMs,
+    pub bounds: RestoreBounds,
     pub accepts_loss: bool,
     pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
@@ -211,7 +212,8 @@ impl Restoring {
         let source = &self.source;
         let history = self.history.get_or_try_init(async || {
             let (bucket, key) = (Bucket::open_with_backoff(&source.url)?, source.key.clone());
-            History::choose(bucket, key, Some(&source.history), source.at).await
+            let chosen = History::choose(bucket, key, Some(&source.history), source.at).await;
+            chosen.inspect(|it| it.set_bounds(source.bounds.clone()))
         });
         let history = self.runtime.block_on(history)?;
         let attempt = crate::random();

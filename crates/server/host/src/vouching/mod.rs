@@ -99,6 +99,14 @@ impl Host {
         self.answer_polls(asker, &self.voters());
     }
 
+    /// See [`candor_replica::Replica::contests`]. A copy that has yet to open may do so too.
+    fn may_contest(&self, database: DatabaseId, claim: &Seen) -> bool {
+        let copy = self.0.copies.get(&database);
+        let verdict = copy.and_then(|it| it.inspect(|it| it.replica().contests(claim)).ok());
+        verdict
+            .unwrap_or_else(|| claim.has_forgotten_forcing() && !self.0.memory.openings.is_closed())
+    }
+
     /// Those that the disk covers by now, in one frame.
     fn answer_polls(&self, asker: NodeId, voters: &Voters) {
         let (memory, mut votes) = (&self.0.memory, Vec::new());
@@ -107,9 +115,12 @@ impl Host {
         {
             waiting.retain(|&database, poll| {
                 let vote = saved.vote(database, poll, voters);
-                vote.map(|it| votes.push((database, it))).is_none()
+                vote.map(|it| votes.push((database, it, poll.seen.clone())))
+                    .is_none()
             });
         }
+        votes.retain(|(database, _, claim)| !self.may_contest(*database, claim));
+        let votes = Vec::from_iter(votes.into_iter().map(|(database, it, _)| (database, it)));
         if asker == self.me() {
             for (database, vote) in votes {
                 self.drive(database, [Work::Input(Input::Vote(asker, vote))]);

@@ -1,0 +1,72 @@
+"""Restores and forcings on either side of a growth."""
+
+import shutil
+
+from harness.archive import moment
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
+from harness.system import in_parallel, wait_until
+from test_growth import Growing
+
+
+class Restores(Growing):
+    def test_a_restore_has_the_accounts_that_move_while_it_runs(self):
+        self.start(databases=1, users=8)
+        self.deliver(self.users())
+        self.flush()
+        saved = self.all_mail()
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        fleet = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key)
+        self.addCleanup(fleet.destroy)
+
+        self.succeed("database grow", "--to", 2)
+        self.assertIn(1, self.homes().values())
+        self.flush()
+        self.cluster.stop()
+        fleet.etcd.start()
+        in_parallel(lambda node: node.start(), fleet.nodes)
+        fleet.wait_healthy()
+        self.assert_each_account_once(fleet)
+        self.assertEqual(self.all_mail(fleet), saved)
+
+    def validities(self):
+        return {user: int(it["UIDVALIDITY"]) for user, it in self.statuses().items()}
+
+    def force(self, database):
+        """All three of its copies forget their last mail."""
+        cluster, name = self.cluster, f"db{database}"
+        self.flush()
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            shutil.copytree(node.data / name, self.folder / f"old{node.id}")
+            (self.folder / f"old{node.id}/ring").unlink(missing_ok=True)
+            node.start()
+        cluster.wait_healthy()
+        self.deliver(self.users())
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            shutil.rmtree(node.data / name)
+            (self.folder / f"old{node.id}").rename(node.data / name)
+            node.start()
+        force = ("database force-activate", database)
+        wait_until(lambda: "Answering" in cluster.command(*force).stdout, "it to wait")
+        self.succeed(*force, "--accept-data-loss")
+        cluster.wait_healthy()
+        self.succeed("database confirm-accounts", "--all")
+        self.flush()
+
+    def test_a_restore_to_before_a_growth_outranks_forcings_on_both_sides_of_it(self):
+        self.start(databases=1, users=8)
+        self.force(0)
+        then, first = moment(), self.validities()
+        self.succeed("database grow", "--to", 2)
+        self.force(1)
+        homes, second = self.homes(), self.validities()
+        self.assertEqual({it: int(second[it] > first[it]) for it in homes}, homes)
+        self.cluster.stop()
+        self.cluster = self.restore("restored", "--at", then)
+        for user, validity in self.validities().items():
+            self.assertGreater(validity, second[user], user)
