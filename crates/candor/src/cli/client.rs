@@ -80,6 +80,30 @@ impl Target {
         self.dir.as_deref()
     }
 
+    /// A config has only its node's token. The operator's is given, or lies where `init` wrote it.
+    pub fn operators_client(&self, ca_key: Option<&Path>) -> anyhow::Result<Client> {
+        let client = self.client()?;
+        let Some(config) = self.config() else {
+            return Ok(client);
+        };
+        let mut tokens = Vec::from_iter(self.token().map(str::to_owned));
+        for neighbour in ca_key.into_iter().chain([config]) {
+            let file = neighbour.with_file_name(super::init::OPERATOR_TOKEN_FILE);
+            if file.exists() {
+                let text = candor_text::read_settings(&file);
+                let text = text.with_context(|| format!("cannot read {}", file.display()))?;
+                tokens.push(text.trim().to_owned());
+            }
+        }
+        let model = Config::load(config)?;
+        Ok(
+            match tokens.into_iter().find(|it| model.cluster.is_operators(it)) {
+                Some(token) => client.with_token(token),
+                None => client,
+            },
+        )
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         if let Some(file) = &self.config {
             let Config {

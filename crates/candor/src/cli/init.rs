@@ -169,6 +169,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             auth: Default::default(),
             delivery: Delivery::default(),
             proxies: Proxies::default(),
+            events: Default::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
             cluster: Cluster {

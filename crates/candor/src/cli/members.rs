@@ -13,7 +13,7 @@ use candor_tls::{Authority, PairFiles};
 use reqwest::Method;
 
 use super::client::{Client, Target};
-use super::init::{Host, OPERATOR_TOKEN_FILE, parse_host};
+use super::init::{Host, parse_host};
 use super::listeners::{self, host_of};
 use crate::dev::{DEFAULT_DIR, Manifest};
 
@@ -52,7 +52,10 @@ impl Add {
             Some(_) => Some(self.authority(dev_dir.as_deref())?),
             None => None,
         };
-        let (client, member) = (self.operators_client(&model)?, self.host.member());
+        let (client, member) = (
+            self.target.operators_client(self.ca_key.as_deref())?,
+            self.host.member(),
+        );
         let answer = client.change(Method::POST, &["nodes"], &member).await?;
         let Added {
             id,
@@ -120,29 +123,6 @@ impl Add {
              It gets copies by `candor rebalance`, or when others are drained or rebuilt.{sieve}"
         ));
         Ok(())
-    }
-
-    /// A config has only its node's token. The operator's is given, or lies where `init` wrote it.
-    fn operators_client(&self, model: &Config) -> anyhow::Result<Client> {
-        let client = self.target.client()?;
-        let Some(config) = self.target.config() else {
-            return Ok(client);
-        };
-        let mut tokens = Vec::from_iter(self.target.token().map(str::to_owned));
-        for neighbour in self.ca_key.as_deref().into_iter().chain([config]) {
-            let file = neighbour.with_file_name(OPERATOR_TOKEN_FILE);
-            if file.exists() {
-                let text = candor_text::read_settings(&file);
-                let text = text.with_context(|| format!("cannot read {}", file.display()))?;
-                tokens.push(text.trim().to_owned());
-            }
-        }
-        Ok(
-            match tokens.into_iter().find(|it| model.cluster.is_operators(it)) {
-                Some(token) => client.with_token(token),
-                None => client,
-            },
-        )
     }
 
     /// Checked before the cluster is changed.

@@ -13,6 +13,7 @@ mod doubt;
 mod fault;
 mod fleet;
 mod grow;
+mod history;
 mod import;
 mod incidents;
 mod init;
@@ -28,8 +29,10 @@ mod restore_plan;
 mod restored_growth;
 mod restored_level;
 pub mod status;
+mod token;
 pub mod upgrade;
 mod user;
+mod user_list;
 pub mod verify;
 pub mod words;
 
@@ -173,6 +176,20 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Show what operators did to the cluster, and the failed logins that name no account
+    History {
+        #[command(flatten)]
+        options: history::Options,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make, list or revoke tokens with a role
+    Token {
+        #[command(subcommand)]
+        command: token::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Copy accounts in from an IMAP server or a Maildir, keeping their UIDs
     Migrate(migrate::Options),
     /// Make another copy of a database the active one. Clients see only a pause
@@ -259,6 +276,8 @@ impl Command {
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
+            Self::History { options, target } => options.run(&target.client()?, None).await,
+            Self::Token { command, target } => command.run(&target.operators_client(None)?).await,
             Self::Migrate(options) => migrate::run(options).await,
             Self::Switchover {
                 database,

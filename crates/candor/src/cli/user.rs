@@ -1,11 +1,11 @@
 //! `candor user`.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use candor_admin_api::transfer::SpecialUses;
-use candor_admin_api::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
+use candor_admin_api::users::{NewPassword, NewQuota, NewUser, User};
 use candor_login::EXTERNAL;
 use candor_mail::Address;
 use candor_process::say;
@@ -47,7 +47,13 @@ pub enum Command {
         uses: Vec<String>,
     },
     /// Print every address, one a line
-    List,
+    List(super::user_list::Options),
+    /// Show an account's deliveries, logins, deletions and other events, from all nodes
+    History {
+        address: Address,
+        #[command(flatten)]
+        options: super::history::Options,
+    },
     /// Show an account's database, usage and quota
     Show {
         address: Address,
@@ -150,7 +156,8 @@ impl Command {
                 (client.change(Method::PUT, &path, &SpecialUses { folder, uses })).await?;
                 say(done);
             }
-            Self::List => list(client).await?,
+            Self::List(options) => options.run(client).await?,
+            Self::History { address, options } => options.run(client, Some(&address)).await?,
             Self::Show { address, json } => show(client, &address, json).await?,
             Self::Passwd { address, password } => {
                 let path = ["users", address.as_str(), "password"];
@@ -187,22 +194,6 @@ impl Command {
             }
         }
         Ok(())
-    }
-}
-
-async fn list(client: &Client) -> anyhow::Result<()> {
-    let mut cursor = Cursor { after: None };
-    loop {
-        let UserPage { mut users } = client.read(&["users"], &cursor).await?;
-        let text: String = users.iter().map(|user| format!("{user}\n")).collect();
-        match io::stdout().write_all(text.as_bytes()) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-            written => written?,
-        }
-        cursor.after = users.pop();
-        if cursor.after.is_none() {
-            return Ok(());
-        }
     }
 }
 

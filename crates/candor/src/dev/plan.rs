@@ -115,6 +115,7 @@ impl Plan {
             auth: Default::default(),
             delivery: Delivery::default(),
             proxies: Proxies::default(),
+            events: Default::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
             cluster: given_to(node),

@@ -1,13 +1,11 @@
 //! Suspending accounts, and their app passwords.
 
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::routing::{delete, get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Json};
 use candor_auth::app_password;
 use candor_login::read_record;
 use candor_mail::{AccessEdit, AppPassword, Change};
@@ -40,15 +38,7 @@ pub struct ListedAppPassword {
     pub created_unix_seconds: u64,
 }
 
-pub(super) fn routes() -> Router<Arc<Admin>> {
-    Router::new()
-        .route("/v1/users/{address}/suspend", post(suspend))
-        .route("/v1/users/{address}/resume", post(resume))
-        .route("/v1/users/{address}/app-passwords", get(list).post(add))
-        .route("/v1/users/{address}/app-passwords/{name}", delete(revoke))
-}
-
-async fn suspend(
+pub(super) async fn suspend(
     State(admin): Shared,
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
@@ -56,7 +46,7 @@ async fn suspend(
     edit(&admin, operator, &address, AccessEdit::Suspend).await
 }
 
-async fn resume(
+pub(super) async fn resume(
     State(admin): Shared,
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
@@ -64,7 +54,7 @@ async fn resume(
     edit(&admin, operator, &address, AccessEdit::Resume).await
 }
 
-async fn list(
+pub(super) async fn list(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<Json<AppPasswords>, ApiError> {
@@ -80,7 +70,7 @@ async fn list(
     Ok(Json(AppPasswords { app_passwords }))
 }
 
-async fn add(
+pub(super) async fn add(
     State(admin): Shared,
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
@@ -97,7 +87,7 @@ async fn add(
     Ok((StatusCode::CREATED, Json(MadeAppPassword { password })))
 }
 
-async fn revoke(
+pub(super) async fn revoke(
     State(admin): Shared,
     Extension(operator): Extension<Operator>,
     Path((address, name)): Path<(String, String)>,

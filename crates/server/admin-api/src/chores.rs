@@ -17,7 +17,7 @@ use super::{ApiError, Shared};
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Checkpointed {
     nodes: Vec<NodeId>,
 }

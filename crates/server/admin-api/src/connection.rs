@@ -32,6 +32,12 @@ const MAX_LOOKS: u32 = 500;
 #[derive(Clone)]
 pub(super) struct Operator(Arc<Socket>);
 
+impl Operator {
+    pub fn address(&self) -> Option<std::net::IpAddr> {
+        Some(self.0.peer_addr().ok()?.as_socket()?.ip().to_canonical())
+    }
+}
+
 impl Caller for Operator {
     async fn still_waits(&mut self, awake: Duration) -> bool {
         // It fails only for a connection that has ended.

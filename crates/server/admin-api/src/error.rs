@@ -19,10 +19,23 @@ pub enum ApiError {
     #[error("the admin token is missing or wrong")]
     BadToken,
     #[error(
-        "only the operator's token adds nodes, and this is node {0}'s. Put admin.token beside \
-         --config or --ca-key, or give it as CANDOR_TOKEN"
+        "only the operator's token adds nodes or tokens, and this is {0}'s. Put admin.token \
+         beside --config or --ca-key, or give it as CANDOR_TOKEN"
     )]
-    NotOperator(NodeId),
+    NotOperator(String),
+    #[error("this needs the role {needed}, and the token's is {held}")]
+    BeyondRole {
+        needed: &'static str,
+        held: &'static str,
+    },
+    #[error(
+        "the coordinator does not answer, so this token may have been revoked. Try again, or use the operator's token"
+    )]
+    TokenUnchecked,
+    #[error("a token named {0} exists already; revoke it first")]
+    TokenExists(String),
+    #[error("no token has that name")]
+    NoSuchToken,
     #[error("{0}")]
     BadRequest(String),
     #[error(transparent)]
@@ -102,7 +115,10 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = match &self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::NotOperator(_) => StatusCode::FORBIDDEN,
+            Self::NotOperator(_) | Self::BeyondRole { .. } => StatusCode::FORBIDDEN,
+            Self::TokenUnchecked => StatusCode::SERVICE_UNAVAILABLE,
+            Self::TokenExists(_) => StatusCode::CONFLICT,
+            Self::NoSuchToken => StatusCode::NOT_FOUND,
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,

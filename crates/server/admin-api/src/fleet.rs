@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use axum::Json;
 use axum::extract::{Path, State};
-use axum::routing::{delete, get, post};
-use axum::{Json, Router};
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
 use candor_planner::{check_drain, stop_risks};
@@ -13,7 +12,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::status::MoveStatus;
-use super::{Admin, ApiError, Shared, members};
+use super::{Admin, ApiError, Shared};
 use crate::overseer::Observation;
 
 #[derive(Serialize, Deserialize)]
@@ -67,22 +66,7 @@ pub struct StopVerdict {
 
 type Answer<T> = Result<Json<T>, ApiError>;
 
-pub(super) fn routes() -> Router<std::sync::Arc<Admin>> {
-    let (start, stop) = (|it| rebalance(it, true), |it| rebalance(it, false));
-    Router::new()
-        .route("/v1/fleet", get(show))
-        .route(
-            "/v1/growth",
-            get(crate::growth::show).post(crate::growth::order),
-        )
-        .route("/v1/rebalance", post(start).delete(stop))
-        .route("/v1/nodes", post(members::add))
-        .route("/v1/nodes/{id}", delete(members::remove))
-        .route("/v1/nodes/{id}/drain", post(drain).delete(cancel_drain))
-        .route("/v1/nodes/{id}/safe-to-stop", get(safe_to_stop))
-}
-
-async fn show(State(admin): Shared) -> Answer<FleetStatus> {
+pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     let orders = admin.coordinator.orders().await?;
     let planner = admin.coordinator.planner_lease().await?.map(|it| it.holder);
     let Observation {
@@ -147,7 +131,7 @@ async fn give_order(
 }
 
 /// Answers once the order is recorded.
-async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
+pub(super) async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
     let node = admin.node(id)?;
     let mut fleet = admin.overseer.observe(Orders::default()).await.fleet;
     // Checked within the swap, or two drains at once could each count on the other's node.
@@ -162,7 +146,7 @@ async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
 }
 
 /// The copies that have left stay where they are now.
-async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
+pub(super) async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
     let (host, node) = (admin.host(), admin.node(id)?);
     let mut was_draining = false;
     let change = |orders: &mut Orders| {
@@ -180,7 +164,7 @@ async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Order
     Ok(Json(orders))
 }
 
-async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<Orders> {
+pub(super) async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<Orders> {
     let change = |orders: &mut Orders| {
         orders.set_rebalancing(is_wanted);
         Ok::<_, ApiError>(())
@@ -188,7 +172,7 @@ async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<Orders> {
     Ok(Json(give_order(&admin, change).await?))
 }
 
-async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopVerdict> {
+pub(super) async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopVerdict> {
     let node = admin.node(id)?;
     let fleet = admin.overseer.observe(Orders::default()).await.fleet;
     let risks = stop_risks(&fleet, node);

@@ -8,6 +8,7 @@ pub mod coordinator;
 mod disks;
 pub mod doubt;
 mod error;
+pub mod events;
 pub mod faults;
 pub mod fleet;
 pub mod force;
@@ -20,29 +21,28 @@ mod metrics;
 pub mod moves;
 pub mod nodes;
 pub mod old_copies;
+mod operation_metrics;
 pub mod overseer;
 pub mod overview;
 pub mod quarantine;
 mod repair;
+mod routes;
 mod shared_answer;
 pub mod status;
 mod status_parts;
 pub mod switchover;
 pub mod test_users;
+pub mod tokens;
 pub mod transfer;
 pub mod upgrade;
+pub mod user_list;
 pub mod user_restore;
 pub mod users;
 pub mod words;
 
 use std::sync::Arc;
 
-use axum::Router;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::header::AUTHORIZATION;
-use axum::middleware::{self, Next};
-use axum::response::Response;
-use axum::routing::{get, post, put};
+use axum::extract::State;
 use candor_cluster::Coordinator;
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -70,71 +70,14 @@ pub struct Admin {
     pub connections: Vec<(&'static str, Connections)>,
     pub certificates: Certificates,
     pub readings: old_copies::Readings,
+    pub events: events::Events,
+    pub master_users: Vec<candor_mail::Address>,
+    pub last_recheck: tokens::LastRecheck,
 }
 
 type Shared = State<Arc<Admin>>;
 
 impl Admin {
-    pub fn into_router(self) -> Router {
-        let admin = Arc::new(self);
-        let ensure = put(test_users::ensure).layer(DefaultBodyLimit::max(test_users::MAX_BYTES));
-        Router::new()
-            .route("/v1/archive/begin", post(archive::begin))
-            .route("/v1/archive/claim", post(archive::claim))
-            .route("/v1/archive/resume", post(archive::resume))
-            .route("/v1/archive/flush", post(archive::flush))
-            .route("/v1/databases/{id}/archive/verify", post(archive::verify))
-            .route("/v1/coordinator/not-restored", post(coordinator::vouch))
-            .route("/v1/coordinator/vouch", post(coordinator::vouch))
-            .route("/v1/accounts-in-doubt", get(doubt::list))
-            .route("/v1/databases/{id}/confirm-accounts", post(doubt::confirm))
-            .route(
-                "/v1/databases/{id}/give-up-accounts",
-                post(quarantine::give_up_accounts),
-            )
-            .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
-            .route(
-                "/v1/databases/{id}/set-aside",
-                get(user_restore::set_aside::list).post(user_restore::set_aside::run),
-            )
-            .route("/v1/databases/{id}/verify", post(chores::verify))
-            .route("/v1/databases/{id}/switchover", post(switchover::run))
-            .route("/v1/databases/{id}/preferred", put(switchover::prefer))
-            .route("/v1/databases/{id}/force-activate", post(force::run))
-            .route(
-                "/v1/databases/{id}/move",
-                post(moves::begin).delete(moves::cancel),
-            )
-            .route("/v1/faults", get(faults::show).post(faults::act))
-            .route("/v1/incidents", get(incidents::list))
-            .route("/v1/nodes/{id}/moved", post(nodes::moved))
-            .route("/v1/nodes/{id}/disks/{disk}/{verb}", post(disks::order))
-            .route("/v1/passwd-file", post(import::run))
-            .route("/v1/quarantine", get(quarantine::show))
-            .route("/v1/repair", get(repair::show).put(repair::change))
-            .route("/v1/upgrade", get(upgrade::show))
-            .route("/v1/upgrade/finish", post(upgrade::finish))
-            .route("/v1/users", get(users::list).post(users::add))
-            .route(
-                "/v1/users/{address}",
-                get(users::show).delete(users::delete),
-            )
-            .route("/v1/users/{address}/password", put(users::set_password))
-            .route("/v1/users/{address}/quota", put(users::set_quota))
-            .merge(access::routes())
-            .route("/v1/users/{address}/special-use", put(transfer::set_uses))
-            .route("/v1/users/{address}/transfer", post(transfer::call))
-            .route("/v1/users/{address}/restore", post(user_restore::run))
-            .route("/v1/test-users", ensure)
-            .merge(fleet::routes())
-            .merge(status_parts::routes())
-            .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
-            .route("/metrics", get(metrics::scrape))
-            .route("/healthz", get(async || "ok\n"))
-            .route("/readyz", get(health::readiness))
-            .with_state(admin)
-    }
-
     fn host(&self) -> &Host {
         &self.service.host
     }
@@ -184,26 +127,5 @@ impl Admin {
             databases: databases.collect(),
             archive: None,
         }
-    }
-}
-
-/// Whose token a request came with.
-#[derive(Clone)]
-struct Holder(NodeId);
-
-async fn authorize(
-    State(admin): Shared,
-    mut request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let header = request.headers().get(AUTHORIZATION);
-    match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
-            let holder = admin.overseer.holder_of(token).await;
-            let holder = Holder(holder.ok_or(ApiError::BadToken)?);
-            request.extensions_mut().insert(holder);
-            Ok(next.run(request).await)
-        }
-        _ => Err(ApiError::BadToken),
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use axum::{Extension, Json};
 use candor_cluster::{LinkKey, Member, Orders, PublicLinkKey, TokenHash};
-use candor_config::{OPERATOR, check_host_and_port, check_rack_name, new_token, token_hash};
+use candor_config::{check_host_and_port, check_rack_name, new_token, token_hash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_planner::COPIES;
@@ -16,7 +16,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::{ApiError, Holder, Shared};
+use super::{ApiError, Shared};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
@@ -41,14 +41,7 @@ pub struct OwnToken {
 
 /// The same request again gives the same id, so one whose answer was lost can be repeated.
 /// Only the operator may ask: a node would get a token and a key that outlast its own.
-pub(super) async fn add(
-    State(admin): Shared,
-    Extension(Holder(asker)): Extension<Holder>,
-    body: Bytes,
-) -> Result<Json<Added>, ApiError> {
-    if asker != OPERATOR {
-        return Err(ApiError::NotOperator(asker));
-    }
+pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>, ApiError> {
     let (member, overseer): (Member, _) = (parse_body(&body)?, &admin.overseer);
     for address in [&member.peer, &member.admin] {
         check_host_and_port(address).map_err(|why| ApiError::BadRequest(why.into()))?;

@@ -3,8 +3,8 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
+use axum::http::HeaderName;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use candor_host::{Cause, CopyReport, NodeReport};
 use candor_replica::{CopyStatus, Fullness, RoleName, Symptom};
 use candor_tls::Expiry;
@@ -178,13 +178,14 @@ const COPY_COUNTERS: &[CopyFigure] = &[
     }),
 ];
 
-pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
+pub async fn scrape(State(admin): Shared) -> ([(HeaderName, &'static str); 1], String) {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, &admin);
     add_suspects(&mut registry, &admin);
     add_certificates(&mut registry, &admin);
     add_calls(&mut registry, &admin);
     add_load(&mut registry, &admin);
+    super::operation_metrics::add(&mut registry, &admin);
     super::archive::add_metrics(&mut registry, admin.host());
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
@@ -217,7 +218,11 @@ fn gauges(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, f
     move |labels, value| _ = family.get_or_create(labels).set(value)
 }
 
-fn counters(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, u64) + use<> {
+pub(super) fn counters(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> impl Fn(&Labels, u64) + use<> {
     let family = Family::<Labels, Counter>::default();
     registry.register(name, help, family.clone());
     move |labels, value| _ = family.get_or_create(labels).inc_by(value)

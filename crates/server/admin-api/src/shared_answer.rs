@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::Serialize;
+
+use crate::routes::Encoded;
 
 /// Up to this many nodes, a survey is cheap enough to take one for each caller.
 const MAX_NODES_UNSHARED: usize = 16;
@@ -27,13 +27,12 @@ impl SharedAnswer {
         &self,
         nodes: usize,
         make: impl Future<Output = T> + Send + 'static,
-    ) -> Response {
+    ) -> Encoded<T> {
         let max_age = match nodes {
             ..=MAX_NODES_UNSHARED => Duration::ZERO,
             _ => MAX_AGE_PER_NODE * nodes as u32,
         };
-        let body = self.body(max_age, make).await;
-        ([(CONTENT_TYPE, "application/json")], body).into_response()
+        Encoded::from_json(self.body(max_age, make).await)
     }
 
     fn body<T: Serialize>(

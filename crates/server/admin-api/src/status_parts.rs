@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use axum::response::Response;
-use axum::routing::get;
-use axum::{Extension, Json, Router};
-use serde::Serialize;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
 
+use crate::overview::Overview;
+use crate::routes::Encoded;
 use crate::shared_answer::SharedAnswer;
 use crate::status::{ClusterStatus, DatabaseState, DatabaseStatus, NodeStatus, Survey};
-use crate::{Admin, ApiError, Shared, archive};
+use crate::{ApiError, Shared, archive};
 
 type Latest = Extension<Arc<SharedAnswer>>;
 
 /// Counts, and the status without the nodes and databases that are well.
-#[derive(Serialize)]
-struct Summary {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summary {
     node_count: usize,
     nodes_up: usize,
     database_count: usize,
@@ -25,17 +25,8 @@ struct Summary {
     rest: ClusterStatus,
 }
 
-pub(super) fn routes() -> Router<Arc<Admin>> {
-    let latest = Latest::default;
-    Router::new()
-        .route("/v1/overview", get(overview).layer(latest()))
-        .route("/v1/status", get(whole).layer(latest()))
-        .route("/v1/status/summary", get(summary).layer(latest()))
-        .route("/v1/databases/{id}/status", get(database))
-}
-
 /// As fresh as the whole status, and asks only the database's own nodes.
-async fn database(
+pub(super) async fn database(
     State(admin): Shared,
     Path(id): Path<u32>,
 ) -> Result<Json<DatabaseStatus>, ApiError> {
@@ -47,13 +38,13 @@ async fn database(
     ))
 }
 
-async fn overview(State(admin): Shared, latest: Latest) -> Response {
+pub(super) async fn overview(State(admin): Shared, latest: Latest) -> Encoded<Overview> {
     let nodes = admin.host().nodes().len();
     let make = async move { admin.overview().await };
     latest.json(nodes, make).await
 }
 
-async fn whole(State(admin): Shared, latest: Latest) -> Response {
+pub(super) async fn whole(State(admin): Shared, latest: Latest) -> Encoded<ClusterStatus> {
     let nodes = admin.host().nodes().len();
     let make = async move {
         let (status, archive) = tokio::join!(admin.status(), archive::status(admin.host()));
@@ -62,7 +53,7 @@ async fn whole(State(admin): Shared, latest: Latest) -> Response {
     latest.json(nodes, make).await
 }
 
-async fn summary(State(admin): Shared, latest: Latest) -> Response {
+pub(super) async fn summary(State(admin): Shared, latest: Latest) -> Encoded<Summary> {
     let nodes = admin.host().nodes().len();
     let make = async move { summarize(admin.status().await) };
     latest.json(nodes, make).await

@@ -32,7 +32,7 @@ pub struct Switchover {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Preference {
+pub(super) struct Preference {
     node: NodeId,
 }
 

@@ -29,7 +29,7 @@ pub struct TestUsers {
     pub password: String,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Ensured {
     created: u32,
 }

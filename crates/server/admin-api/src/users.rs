@@ -3,21 +3,22 @@
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::{self, Path, State};
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use candor_disk::DatabaseId;
-use candor_login::{Secret, read_record};
+use candor_login::{Record, Secret, read_record};
 use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
 use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
 use super::connection::Operator;
 use super::error::parse_body;
+use super::routes::Subject;
 use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
-const SHOW_PATIENCE: Duration = Duration::from_secs(3);
+const SHOW_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,18 +59,6 @@ pub struct User {
     pub quota_bytes: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Cursor {
-    /// The last address of the previous page.
-    pub after: Option<Address>,
-}
-
-/// By first database, then by address. An empty page is the end.
-#[derive(Serialize, Deserialize)]
-pub struct UserPage {
-    pub users: Vec<Address>,
-}
-
 impl Admin {
     pub(super) async fn change(
         &self,
@@ -77,6 +66,18 @@ impl Admin {
         change: Change,
     ) -> Result<Answer, Refusal> {
         self.service.ask(account, Operation::Change(change)).await
+    }
+
+    /// With the number of its messages, and their bytes.
+    pub(super) async fn read_with_usage(
+        &self,
+        account: &Address,
+    ) -> Result<(Record, u64, u64), Refusal> {
+        let usage = self.service.ask(account, Operation::Query(Query::Usage));
+        match tokio::try_join!(read_record(&self.service, account), usage)? {
+            (record, Answer::Usage { messages, bytes }) => Ok((record, messages, bytes)),
+            _ => Err(Refusal::Unavailable),
+        }
     }
 
     pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
@@ -112,24 +113,18 @@ fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiE
     }
 }
 
-pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
+pub(super) async fn add(
+    State(admin): Shared,
+    body: Bytes,
+) -> Result<(Extension<Subject>, Result<StatusCode, ApiError>), ApiError> {
     let user: NewUser = parse_body(&body)?;
     let secret = secret(user.password, user.password_hash)?;
-    match admin
-        .create(&user.address, secret, user.quota_bytes)
-        .await?
-    {
-        true => Ok(StatusCode::CREATED),
-        false => Err(ApiError::UserExists(user.address)),
-    }
-}
-
-pub(super) async fn list(
-    State(admin): Shared,
-    extract::Query(Cursor { after }): extract::Query<Cursor>,
-) -> Result<Json<UserPage>, ApiError> {
-    let users = crate::growth::listing::accounts_after(admin.host(), after).await?;
-    Ok(Json(UserPage { users }))
+    let result = match admin.create(&user.address, secret, user.quota_bytes).await {
+        Ok(true) => Ok(StatusCode::CREATED),
+        Ok(false) => Err(ApiError::UserExists(user.address.clone())),
+        Err(refusal) => Err(refusal.into()),
+    };
+    Ok((Extension(Subject(user.address)), result))
 }
 
 pub(super) async fn show(
@@ -137,14 +132,9 @@ pub(super) async fn show(
     Path(address): Path<String>,
 ) -> Result<Json<User>, ApiError> {
     let address: Address = address.parse()?;
-    let details = async {
-        tokio::try_join!(
-            read_record(&admin.service, &address),
-            admin.service.ask(&address, Operation::Query(Query::Usage))
-        )
-    };
-    let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {
-        Ok(Ok((record, Answer::Usage { messages, bytes }))) => Some((record, messages, bytes)),
+    let details = admin.read_with_usage(&address);
+    let details = match tokio::time::timeout(SHOW_TIMEOUT, details).await {
+        Ok(Ok(details)) => Some(details),
         Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
         _ => None,
     };
@@ -185,7 +175,12 @@ pub(super) async fn delete(
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, operator, &address, Change::DeleteAccount).await
+    let result = edit(&admin, operator, &address, Change::DeleteAccount).await;
+    // An earlier try may have deleted it without hearing so.
+    if let Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) = result {
+        admin.events.erase(&address.parse()?);
+    }
+    result
 }
 
 /// For a change that overwrites or destroys, and so must not be sent once its operator has gone.

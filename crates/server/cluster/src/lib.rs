@@ -28,7 +28,7 @@ pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,
 };
-pub use membership::{Member, Membership, TokenHash};
+pub use membership::{Member, Membership, NamedToken, TokenHash};
 pub use storage_secret::StorageSecret;
 
 #[cfg(feature = "fuzzing")]

@@ -36,6 +36,16 @@ pub struct Membership {
     /// The highest timeline that accounts have left for a lower one. Every forcing goes above it. Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_source_timeline: Option<Epoch>,
+    /// By their hashes. `None` once revoked.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub named_tokens: BTreeMap<String, Option<NamedToken>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedToken {
+    pub name: String,
+    pub role: String,
+    pub created_unix_seconds: i64,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -53,7 +63,7 @@ pub struct Member {
 }
 
 impl Membership {
-    /// Returns whether anything was new. An entry that both have stays as it is here.
+    /// Returns whether anything was new. An entry that both have stays as it is here, unless it is revoked there.
     pub fn merge(&mut self, other: &Self) -> bool {
         let size = |it: &Self| {
             let credentials = it.token_hashes.len() + it.reissued.len() + it.link_keys.len();
@@ -83,6 +93,16 @@ impl Membership {
         if has_higher_source {
             self.highest_source_timeline = other.highest_source_timeline;
         }
+        for (hash, token) in &other.named_tokens {
+            if self
+                .named_tokens
+                .get(hash)
+                .is_none_or(|own| own.is_some() && token.is_none())
+            {
+                self.named_tokens.insert(hash.clone(), token.clone());
+                has_later_order = true;
+            }
+        }
         has_later_order || has_higher_source || before != size(self)
     }
 
@@ -91,6 +111,7 @@ impl Membership {
             && self.added_databases.is_empty()
             && self.removed.is_empty()
             && self.drain_changes.is_empty()
+            && self.named_tokens.is_empty()
             && self.rebalance_changes.is_none()
     }
 }

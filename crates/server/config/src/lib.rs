@@ -68,6 +68,7 @@ pub struct Config {
     pub auth: Auth,
     pub delivery: Delivery,
     pub proxies: Proxies,
+    pub events: candor_recorder::Settings,
     pub repair: RepairSettings,
     pub archive: Option<Archive>,
     pub cluster: Cluster,

@@ -57,6 +57,7 @@ struct Document {
     delivery: Delivery,
     #[serde(default)]
     proxies: Proxies,
+    events: Option<Spanned<candor_recorder::Settings>>,
     repair: Option<Spanned<RepairTable>>,
     archive: Option<Spanned<Archive>>,
     cluster: ClusterTable,
@@ -220,6 +221,12 @@ impl Document {
                 ..self.delivery.clone()
             },
             proxies: self.proxies.clone(),
+            events: match &self.events {
+                Some(table) => {
+                    (table.get_ref().clone().checked(folder)).or_else(|why| refuse(table, why))?
+                }
+                None => Default::default(),
+            },
             repair,
             archive: (self.archive.as_ref())
                 .map(|table| {

@@ -40,6 +40,16 @@ fn example() -> Config {
         },
         logins: Logins::UNLIMITED,
         auth: Auth::default(),
+        events: candor_recorder::Settings {
+            log: false,
+            webhook: Some(candor_recorder::WebhookSettings {
+                url: "https://hooks.example.test/mail".into(),
+                secret: None,
+                events: Some(vec!["move".into()]),
+                ca: None,
+            }),
+            ..Default::default()
+        },
         proxies: Proxies {
             imap_proxies: vec!["10.0.0.0/8".parse().unwrap()],
             lmtp_proxies: vec!["::1".parse().unwrap()],

@@ -49,6 +49,7 @@ lmtp_connections = {lmtp_connections}
 {auth}
 {delivery}
 {proxies}
+{events}
 [repair]
 # Where a bad page may be repaired from: a peer's page of the same version, a peer's newer page,
 # or an older page rolled forward along the log. Switch one off only to test the others.
@@ -102,6 +103,7 @@ admin_token = {admin_token}
             lmtp_connections = limits.lmtp_connections,
             logins = self.logins.to_toml(),
             auth = self.auth.to_toml(),
+            events = events_table(&self.events),
             proxies = self.proxies.to_toml(),
             delivery = self.delivery.to_toml(),
             exact_patches = repair.exact_patches,
@@ -138,6 +140,15 @@ admin_token = {admin_token}
         }
         text
     }
+}
+
+/// The usual settings are left out, so that the release before can read the file.
+fn events_table(events: &candor_recorder::Settings) -> String {
+    if *events == Default::default() {
+        return "# Events go to the log and the history. For an [events] table, see docs/operating/events.md.\n".into();
+    }
+    let table = std::collections::BTreeMap::from([("events", events)]);
+    toml::to_string(&table).expect("settings that were read from TOML can be written")
 }
 
 fn token_lines(hashes: &BTreeSet<TokenHash>) -> String {

@@ -109,6 +109,7 @@ pub(crate) struct Shared {
     pub slots: crate::slots::SlotHints,
     pub questions: OpenQuestions,
     pub keeper: OnceLock<crate::Keeper>,
+    pub admin_answerer: OnceLock<crate::admin_questions::AdminAnswerer>,
     pub debts: Debts,
     pub foreign_copies: AtomicUsize,
     /// A majority has told this process who was removed.
@@ -181,6 +182,7 @@ impl Host {
             questions: OpenQuestions::new(&nodes),
             nodes: RwLock::new(nodes),
             keeper: OnceLock::new(),
+            admin_answerer: OnceLock::new(),
             debts: Debts::default(),
             has_heard_members: AtomicBool::new(false),
             foreign_copies: AtomicUsize::new(0),

@@ -1,6 +1,7 @@
 //! Gives a node's copies what they do not own: threads, a disk, links, the coordinator and a clock.
 //! It also takes each request to the active copy, wherever that is. It decides nothing about data.
 
+mod admin_questions;
 mod admission;
 mod archive;
 mod background;

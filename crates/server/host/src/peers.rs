@@ -188,6 +188,7 @@ impl Host {
             Question::Time => self.respond(asker, Response::Time(UnixMs::now())),
             Question::Memory { enrol } => self.tell_memory(enrol, asker),
             Question::Disk(disk, order) => self.obey_disk_order(disk, order, asker),
+            Question::Admin(question) => self.answer_admin(question.into(), asker),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();

@@ -86,6 +86,8 @@ pub(crate) enum Question {
     UnprovenCall(DatabaseId, Box<Call>, Option<Interest>),
     Witness(DatabaseId),
     Disk(crate::DiskNumber, crate::DiskOrder),
+    /// From level 4 on.
+    Admin(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +115,7 @@ pub(crate) enum Response {
     Unproven(Box<Result<Reply, Refusal>>, Witnesses),
     Witness(Witness),
     Disk(Result<(), crate::DiskRefusal>),
+    Admin(Bytes),
 }
 
 impl Frame {
@@ -125,7 +128,7 @@ impl Frame {
             | Self::Polls(_)
             | Self::Votes(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
-            Self::Respond(_, Response::SetAside(_)) => Lane::Bulk,
+            Self::Respond(_, Response::SetAside(_) | Response::Admin(_)) => Lane::Bulk,
             Self::Ask(_, Question::Restore(_, crate::restoring::Ask::Order(..))) => Lane::Bulk,
             _ => Lane::Calls,
         }

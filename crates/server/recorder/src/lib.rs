@@ -3,6 +3,7 @@
 //! Each has a queue and a thread of its own, so one that stalls holds up neither mail nor the others.
 
 pub mod history;
+mod logins;
 mod settings;
 mod webhook;
 
@@ -15,6 +16,7 @@ use anyhow::Context;
 use candor_events::{Queue, Subscriber};
 
 use history::{Bounds, EventHistory};
+pub use logins::UnsavedLogins;
 pub use settings::{Settings, WebhookSettings};
 use webhook::Webhook;
 
@@ -31,6 +33,7 @@ pub struct Recorder {
     /// By the name of what they feed.
     pub queues: Vec<(&'static str, Arc<Queue>)>,
     pub history: Arc<EventHistory>,
+    pub logins: Arc<UnsavedLogins>,
 }
 
 impl Recorder {
@@ -80,8 +83,17 @@ impl Recorder {
         ));
         let writer = history.clone();
         repeat("events-history", move || writer.work())?;
+        let save_interval = Duration::from_secs(settings.save_logins_every_seconds);
+        let queue = new_queue();
+        let logins = Arc::new(UnsavedLogins::new(queue.clone(), save_interval));
+        subscribe("last_login", &queue, Some(vec!["login".into()]));
+        follow_logins(queue, logins.clone(), history.clone())?;
         candor_events::subscribe(node, subscribers);
-        Ok(Self { queues, history })
+        Ok(Self {
+            queues,
+            history,
+            logins,
+        })
     }
 
     /// Call it before the runtime ends.
@@ -100,6 +112,22 @@ fn repeat(name: &str, work: impl Fn() + Send + 'static) -> std::io::Result<()> {
             }
         })
         .map(drop)
+}
+
+/// It begins with those that the last process may not have saved.
+fn follow_logins(
+    queue: Arc<Queue>,
+    logins: Arc<UnsavedLogins>,
+    history: Arc<EventHistory>,
+) -> std::io::Result<()> {
+    let earlier = logins.clone();
+    tokio::task::spawn_blocking(move || {
+        history.visit_latest("login", |event| _ = earlier.note(event))
+    });
+    repeat("events-logins", move || {
+        queue.wait(IDLE_WAKE_INTERVAL, GATHERING_TIME);
+        logins.absorb();
+    })
 }
 
 fn write_to_log(queue: &Queue) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 const MAX_HISTORY_MIB: u64 = 16 << 10;
 const MAX_HISTORY_DAYS: u64 = 3650;
+const MAX_SAVE_INTERVAL_SECONDS: u64 = 86_400;
 const MIN_SECRET_BYTES: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct Settings {
     pub history_mib: u64,
     /// No event stays in the history for longer.
     pub history_days: u64,
+    /// How often the node saves the days of its users' logins with their accounts.
+    pub save_logins_every_seconds: u64,
     /// Sends events to a web server.
     pub webhook: Option<WebhookSettings>,
 }
@@ -43,6 +46,7 @@ impl Default for Settings {
             log: true,
             history_mib: 1024,
             history_days: 30,
+            save_logins_every_seconds: 300,
             webhook: None,
         }
     }
@@ -56,6 +60,11 @@ impl Settings {
         }
         if !(1..=MAX_HISTORY_DAYS).contains(&self.history_days) {
             return Err(format!("history_days is from 1 to {MAX_HISTORY_DAYS}"));
+        }
+        if !(1..=MAX_SAVE_INTERVAL_SECONDS).contains(&self.save_logins_every_seconds) {
+            return Err(format!(
+                "save_logins_every_seconds is from 1 to {MAX_SAVE_INTERVAL_SECONDS}"
+            ));
         }
         if let Some(webhook) = &mut self.webhook {
             webhook

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_admin_api::Connections;
+use candor_admin_api::events::Events;
 use candor_admin_api::faults::Injectors;
 use candor_admin_api::overseer::Overseer;
 use candor_admin_api::{self as admin, Admin};
@@ -13,6 +14,7 @@ use candor_disk::FileKind;
 use candor_login::{Authorities, Gate, Passwords, start_keepers};
 use candor_protocol::intake::Budget;
 use candor_protocol::{filter, imap, lmtp, managesieve, sasl};
+use candor_recorder::Recorder;
 use candor_service::HostService;
 use candor_tls::Acceptor;
 
@@ -118,7 +120,16 @@ impl Doors {
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
+        let host = service.host.clone();
+        let recorder =
+            Recorder::start(config.node.0, &config.data_dir, &config.events, move || {
+                host.keeps_events()
+            })?;
+        shutdown.recorder.get_or_init(|| recorder.clone());
         let admin = Admin {
+            events: Events::start(&service, recorder, &config.data_dir),
+            master_users: config.auth.master_users.clone(),
+            last_recheck: Default::default(),
             readings: Default::default(),
             service: service.clone(),
             overseer: overseer.clone(),

@@ -64,6 +64,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
             failure = serve(config, floor, &shutdown) => failure.map(|never| match never {}),
         }
     });
+    if let Some(recorder) = shutdown.recorder.get() {
+        recorder.drain();
+    }
     // All that was acknowledged is on disk, so there is nothing to wait for.
     runtime.shutdown_background();
     let disks = std::mem::take(&mut *shutdown.files.lock());

@@ -24,6 +24,7 @@ const WORD_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Shutdown {
     /// Set once the node serves.
     pub host: OnceLock<Host>,
+    pub recorder: OnceLock<candor_recorder::Recorder>,
     pub lmtp: lmtp::Shutdown,
     pub imap: imap::Shedding,
     /// One for each disk.

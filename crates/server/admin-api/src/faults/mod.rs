@@ -12,13 +12,12 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use candor_host::DiskNumber;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::error::parse_body;
+use super::routes::Encoded;
 use super::{Admin, ApiError, Shared};
 
 pub use action::{FaultAction, FileName};
@@ -40,7 +39,7 @@ pub(super) async fn act(
     State(admin): Shared,
     Query(query): Query<FaultQuery>,
     body: Bytes,
-) -> Result<impl IntoResponse, ApiError> {
+) -> Result<Json<serde_json::Value>, ApiError> {
     let mut injectors = admin.injectors(query.disk)?;
     let action: FaultAction = parse_body(&body)?;
     tracing::warn!(?action, "the fault injector was given an order");
@@ -58,15 +57,13 @@ pub(super) async fn act(
 pub(super) async fn show(
     State(admin): Shared,
     Query(query): Query<FaultQuery>,
-) -> Result<impl IntoResponse, ApiError> {
+) -> Result<Encoded<Option<FaultLedger>>, ApiError> {
     let injectors = admin.injectors(query.disk)?;
     let ledgers = injectors
         .into_iter()
         .map(move |it| it.ledger(query.list != 0));
     // After a storm even the encoding of the list is too much for a thread that serves mail.
-    let body = blocking(move || serde_json::to_vec(&ledgers.reduce(FaultLedger::merged))).await;
-    let body = body.expect("a ledger can be encoded");
-    Ok(([(CONTENT_TYPE, "application/json")], body))
+    Ok(blocking(move || Encoded::new(&ledgers.reduce(FaultLedger::merged))).await)
 }
 
 impl Admin {

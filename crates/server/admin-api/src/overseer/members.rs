@@ -34,6 +34,10 @@ impl Overseer {
         members
     }
 
+    pub fn named_token(&self, hash: &str) -> Option<candor_cluster::NamedToken> {
+        self.0.membership.borrow().named_tokens.get(hash)?.clone()
+    }
+
     pub fn has_own_token(&self) -> bool {
         self.0.cluster.lists_own_token()
     }

@@ -168,6 +168,30 @@ impl EventHistory {
         Ok(extract)
     }
 
+    /// All accounts' events of one kind, in the open file and the newest sealed one.
+    pub(crate) fn visit_latest(&self, event: &str, visit: impl Fn(&[u8])) -> io::Result<()> {
+        let visit = |line: Line| {
+            if line.event == event.as_bytes() {
+                visit(line.text)
+            }
+        };
+        let [open, sealed] = self.files.lock().list()?;
+        for path in open {
+            open_file::decode(&fs::read(path)?)
+                .flatten()
+                .for_each(visit);
+        }
+        if let Some(path) = sealed.first() {
+            let (_turn, file) = (self.sealed_turn.lock(), SealedFile::open(path, false)?);
+            for block in &file.blocks {
+                line::split(&file.read(block)?)
+                    .filter_map(Line::parse)
+                    .for_each(visit);
+            }
+        }
+        Ok(())
+    }
+
     /// The blocks that may have that key, and how many of them are garbled.
     fn read_sealed(&self, path: &Path, key: u64) -> io::Result<(Vec<u8>, u64)> {
         let _turn = self.sealed_turn.lock();

@@ -1,0 +1,154 @@
+//! One account's events, from all nodes.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use candor_events::{KINDS, format_time};
+use candor_mail::Address;
+use candor_recorder::history::{Extract, Search};
+use candor_replica::NodeId;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::{ANSWER_TIMEOUT, Events, Question};
+use crate::{ApiError, Shared};
+
+pub const DEFAULT_LIMIT: usize = 100;
+pub const MAX_LIMIT: usize = 1000;
+/// The `action` of an account's deletion.
+pub(crate) const DELETION: &str = "Delete an account";
+
+#[derive(Serialize, Deserialize)]
+pub struct HistoryQuery {
+    pub limit: Option<usize>,
+    pub event: Option<String>,
+    pub since: Option<Timestamp>,
+    pub before: Option<Timestamp>,
+    pub contains: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct EventPage {
+    /// Newest first, by each node's own clock.
+    pub events: Vec<Map<String, Value>>,
+    /// Ask again, with the last one's time as `before`.
+    pub more: bool,
+    /// The nodes whose events are missing here.
+    pub unanswered: Vec<NodeId>,
+    /// As in [`Extract`].
+    pub garbled: u64,
+    pub dropped: u64,
+}
+
+pub(crate) async fn of_cluster(
+    State(admin): Shared,
+    Query(query): Query<HistoryQuery>,
+) -> Result<Json<EventPage>, ApiError> {
+    Ok(Json(admin.events.search(query.checked(None)?).await))
+}
+
+pub(crate) async fn of_account(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    Query(query): Query<HistoryQuery>,
+) -> Result<Json<EventPage>, ApiError> {
+    let search = query.checked(Some(address.parse()?))?;
+    let deletions = Search {
+        account: search.account.clone(),
+        event: Some("admin".into()),
+        contains: Some(DELETION.into()),
+        limit: DEFAULT_LIMIT,
+        ..Search::default()
+    };
+    let (mut page, deletions) =
+        tokio::join!(admin.events.search(search), admin.events.search(deletions));
+    // A node that was down may not have erased them yet.
+    if let Some(deletion) = deletions.events.iter().find(|it| it["outcome"] == "ok") {
+        page.events
+            .retain(|it| it["event"] == "admin" || it["time"].as_str() > deletion["time"].as_str());
+    }
+    Ok(Json(page))
+}
+
+impl HistoryQuery {
+    fn checked(self, account: Option<Address>) -> Result<Search, ApiError> {
+        let limit = self.limit.unwrap_or(DEFAULT_LIMIT);
+        if !(1..=MAX_LIMIT).contains(&limit) {
+            return Err(ApiError::BadRequest(format!(
+                "limit is from 1 to {MAX_LIMIT}"
+            )));
+        }
+        if self.event.as_deref().is_some_and(|it| !KINDS.contains(&it)) {
+            return Err(ApiError::BadRequest(format!(
+                "event is one of {}",
+                KINDS.join(", ")
+            )));
+        }
+        let spell = |time| format_time(time).to_string();
+        Ok(Search {
+            account: account.map(|it| it.to_string()),
+            event: self.event,
+            since: self.since.map(spell),
+            before: self.before.map(spell),
+            contains: self.contains,
+            limit,
+        })
+    }
+}
+
+impl Events {
+    async fn search(&self, search: Search) -> EventPage {
+        let (limit, nodes) = (search.limit, self.host.nodes());
+        let (extracts, unanswered) = self
+            .ask_each::<Extract>(&nodes, Question::History(search), ANSWER_TIMEOUT)
+            .await;
+        EventPage {
+            unanswered,
+            ..merge(extracts.into_iter().map(|it| it.1), limit)
+        }
+    }
+}
+
+/// A line begins with its time, so lines sort by that.
+fn merge(extracts: impl IntoIterator<Item = Extract>, limit: usize) -> EventPage {
+    let (mut page, mut lines, mut complete_from) = (EventPage::default(), Vec::new(), None);
+    for extract in extracts {
+        // A node that stopped early has more, which the next page must not pass over.
+        complete_from = complete_from.max(extract.lines.last().filter(|_| extract.more).cloned());
+        page.garbled += extract.garbled;
+        page.dropped += extract.dropped;
+        lines.extend(extract.lines);
+    }
+    page.more = complete_from.is_some() || lines.len() > limit;
+    lines.retain(|it| Some(it) >= complete_from.as_ref());
+    lines.sort_unstable();
+    let newest = lines.iter().rev().take(limit);
+    page.events = newest
+        .filter_map(|it| serde_json::from_str(it).ok())
+        .collect();
+    page
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_ends_where_some_node_has_stopped() {
+        let extract = |times: &[u8], more| {
+            let mut extract = Extract::default();
+            extract.lines = times
+                .iter()
+                .map(|it| format!("{{\"time\":{it}}}"))
+                .collect();
+            extract.more = more;
+            extract
+        };
+        let page = merge([extract(&[9, 5], true), extract(&[8, 2], false)], 10);
+        assert_eq!(
+            Vec::from_iter(page.events.iter().map(|it| it["time"].clone())),
+            [9, 8, 5]
+        );
+        assert!(page.more && !merge([extract(&[9, 5], false)], 2).more);
+    }
+}

@@ -1,0 +1,136 @@
+//! What the nodes have recorded, put together. Each node keeps the events of its own clients.
+
+mod erasures;
+pub mod history;
+mod last_logins;
+pub mod timings;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_events::timings::{Operation, Recent};
+use candor_host::Host;
+use candor_recorder::Recorder;
+use candor_recorder::history::Search;
+use candor_replica::NodeId;
+use candor_service::HostService;
+use futures_util::future::join_all;
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// For answers from memory.
+const QUICK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// So a busy helpdesk, or a disk that hangs, takes few threads.
+const MAX_DISK_JOBS: usize = 2;
+
+#[derive(Clone)]
+pub struct Events {
+    host: Host,
+    pub(crate) recorder: Recorder,
+    disk_jobs: Arc<Semaphore>,
+    erasures: Arc<erasures::Owed>,
+}
+
+/// It goes as JSON, so a node that does not know one simply gives no answer.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    History(Search),
+    /// Each account with how long ago it was deleted, since clocks may differ.
+    Erase(Vec<(String, Duration)>),
+    Timings,
+    UnsavedLogins(Vec<String>),
+}
+
+impl Events {
+    pub fn start(service: &HostService, recorder: Recorder, data_folder: &Path) -> Self {
+        let events = Self {
+            host: service.host.clone(),
+            recorder,
+            disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
+            erasures: Arc::default(),
+        };
+        let answerer = events.clone();
+        events
+            .host
+            .serve_admin_questions(Box::new(move |it| Box::pin(answerer.clone().answer(it))));
+        tokio::spawn(events.clone().keep_erasing(data_folder.into()));
+        tokio::spawn(events.clone().keep_saving_logins(service.clone()));
+        events
+    }
+
+    async fn answer(self, question: Vec<u8>) -> Option<Vec<u8>> {
+        let history = self.recorder.history.clone();
+        let answer = match serde_json::from_slice(&question).ok()? {
+            Question::History(search) => {
+                serde_json::to_vec(&self.on_disk(move || history.search(&search)).await?)
+            }
+            Question::Erase(accounts) => {
+                let now = Timestamp::now();
+                let dated = |(account, age)| Some((account, now.checked_sub(age).ok()?));
+                let accounts = Vec::from_iter(accounts.into_iter().filter_map(dated));
+                self.recorder.logins.forget(&accounts);
+                self.on_disk(move || history.erase(&accounts)).await?;
+                serde_json::to_vec(&())
+            }
+            Question::Timings => {
+                let all = Operation::ALL
+                    .iter()
+                    .map(|&it| (it.name(), candor_events::timings::recent(it)));
+                serde_json::to_vec(&BTreeMap::<_, Recent>::from_iter(
+                    all.filter(|it| it.1.count() > 0),
+                ))
+            }
+            Question::UnsavedLogins(accounts) => {
+                serde_json::to_vec(&self.recorder.logins.times_of(&accounts))
+            }
+        };
+        answer.ok()
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let turn = timeout(ANSWER_TIMEOUT, self.disk_jobs.clone().acquire_owned())
+            .await
+            .ok()?;
+        let job = move || (job(), drop(turn)).0;
+        tokio::task::spawn_blocking(job).await.ok()?.ok()
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        question: &Question,
+        within: Duration,
+    ) -> Option<T> {
+        let answer = self
+            .host
+            .ask_admin(node, serde_json::to_vec(question).ok()?);
+        serde_json::from_slice(&timeout(within, answer).await.ok()??).ok()
+    }
+
+    /// The answers, and the nodes that gave none.
+    async fn ask_each<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        question: Question,
+        within: Duration,
+    ) -> (Vec<(NodeId, T)>, Vec<NodeId>) {
+        let ask = async |&node| (node, self.ask(node, &question, within).await);
+        let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
+        for (node, answer) in join_all(nodes.iter().map(ask)).await {
+            match answer {
+                Some(answer) => answers.push((node, answer)),
+                None => unanswered.push(node),
+            }
+        }
+        (answers, unanswered)
+    }
+}

@@ -1,0 +1,197 @@
+//! What comes before every handler: the token, its role, the parameters, and the event.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::RequestExt;
+use axum::extract::{Path, Query, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use candor_events::timings::{self, Operation};
+use candor_events::{Client, Event, EventId, Kind, Outcome, clipped};
+use candor_mail::Address;
+use parking_lot::Mutex;
+
+use super::{About, Role};
+use crate::connection::Operator;
+use crate::{Admin, ApiError};
+
+/// A migration calls this thousands of times for one account.
+const CHATTY_PATH: &str = "/v1/users/{address}/transfer";
+const CHATTY_EVENT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Whose token a request came with.
+#[derive(Clone)]
+pub(crate) struct Holder {
+    pub name: String,
+    pub role: Role,
+}
+
+/// In a response, the account that it was about, if the path does not name it.
+#[derive(Clone)]
+pub(crate) struct Subject(pub Address);
+
+pub(super) struct Guard {
+    admin: Arc<Admin>,
+    about: About,
+    parameters: Vec<String>,
+    /// For [`CHATTY_PATH`]: when each token's last event for each account was.
+    recorded: Mutex<BTreeMap<(String, String), Instant>>,
+}
+
+pub(super) async fn check(
+    State(guard): State<Arc<Guard>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let about = &guard.about;
+    if about.role == Role::Anyone {
+        // Browsers and load balancers add parameters of their own to the others.
+        if about.path.starts_with("/v1/") {
+            guard.check_parameters(&request)?;
+        }
+        return Ok(next.run(request).await);
+    }
+    let header = request.headers().get(AUTHORIZATION);
+    let holder = match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
+            guard.admin.holder_of(token, about.role).await?
+        }
+        _ => return Err(ApiError::BadToken),
+    };
+    let parts = request
+        .extract_parts::<Path<BTreeMap<String, String>>>()
+        .await;
+    let mut action = Action {
+        guard: &guard,
+        account: parts.ok().and_then(|it| it.get("address")?.parse().ok()),
+        path: clipped(request.uri().path().as_bytes()).into(),
+        client: Client {
+            protocol: "admin",
+            address: request.extensions().get().and_then(Operator::address),
+            ..Client::default()
+        },
+        token: holder.name.clone(),
+        status: None,
+    };
+    let began = Instant::now();
+    let allowed = guard.check_role(&holder, action.account.as_ref());
+    let response = match allowed.and_then(|()| guard.check_parameters(&request)) {
+        Ok(()) => {
+            request.extensions_mut().insert(holder);
+            next.run(request).await
+        }
+        Err(error) => error.into_response(),
+    };
+    if let Some(Subject(account)) = response.extensions().get() {
+        action.account = Some(account.clone());
+    }
+    action.status = Some(response.status());
+    timings::note(Operation::Admin, action.outcome(), began.elapsed());
+    Ok(response)
+}
+
+impl Guard {
+    pub fn new(admin: Arc<Admin>, about: About) -> Self {
+        Self {
+            admin,
+            parameters: about.parameters().keys().cloned().collect(),
+            about,
+            recorded: Mutex::default(),
+        }
+    }
+
+    fn check_role(&self, holder: &Holder, account: Option<&Address>) -> Result<(), ApiError> {
+        // A master user's password opens every account.
+        let is_master = account.is_some_and(|it| self.admin.master_users.contains(it));
+        let needed = match is_master && self.about.method != Method::GET {
+            true => self.about.role.max(Role::Admin),
+            false => self.about.role,
+        };
+        match needed {
+            _ if holder.role >= needed => Ok(()),
+            Role::Operator => Err(ApiError::NotOperator(holder.name.clone())),
+            _ => Err(ApiError::BeyondRole {
+                needed: needed.name(),
+                held: holder.role.name(),
+            }),
+        }
+    }
+
+    fn check_parameters(&self, request: &Request) -> Result<(), ApiError> {
+        let given = Query::<Vec<(String, String)>>::try_from_uri(request.uri());
+        let Query(given) = given.map_err(|it| ApiError::BadRequest(it.body_text()))?;
+        let Some((name, _)) = given.iter().find(|it| !self.parameters.contains(&it.0)) else {
+            return Ok(());
+        };
+        let known = if self.parameters.is_empty() {
+            "none".into()
+        } else {
+            self.parameters.join(", ")
+        };
+        let name = clipped(name.as_bytes());
+        Err(ApiError::BadRequest(format!(
+            "unknown parameter {name:?}; this route takes {known}"
+        )))
+    }
+
+    fn is_repeat(&self, token: &str, path: &str) -> bool {
+        let (mut recorded, key) = (self.recorded.lock(), (token.into(), path.into()));
+        let is_fresh = |time: &Instant| time.elapsed() < CHATTY_EVENT_INTERVAL;
+        let is_repeat = recorded.get(&key).is_some_and(is_fresh);
+        if !is_repeat {
+            recorded.retain(|_, it| is_fresh(it));
+            recorded.insert(key, Instant::now());
+        }
+        is_repeat
+    }
+}
+
+/// It is recorded as it is dropped, so also if the client leaves before the answer.
+struct Action<'a> {
+    guard: &'a Guard,
+    account: Option<Address>,
+    path: String,
+    client: Client,
+    token: String,
+    status: Option<StatusCode>,
+}
+
+impl Action<'_> {
+    fn outcome(&self) -> Outcome {
+        match self.status {
+            Some(status) if status.is_success() => Outcome::Ok,
+            Some(status) if status.is_client_error() => Outcome::Refused,
+            _ if self.guard.about.method == Method::GET => Outcome::TryAgain,
+            _ => Outcome::InDoubt,
+        }
+    }
+}
+
+impl Drop for Action<'_> {
+    fn drop(&mut self) {
+        let about = &self.guard.about;
+        if about.method == Method::GET
+            || (about.path == CHATTY_PATH && self.guard.is_repeat(&self.token, &self.path))
+        {
+            return;
+        }
+        candor_events::record(Event {
+            id: EventId::draw(),
+            account: self.account.as_ref().map(Address::as_str),
+            client: &self.client,
+            outcome: self.outcome(),
+            reason: None,
+            kind: Kind::Admin {
+                action: about.summary,
+                method: about.method.as_str(),
+                path: &self.path,
+                status: self.status.map(|it| it.as_u16()),
+                token: &self.token,
+            },
+        });
+    }
+}

@@ -1,0 +1,122 @@
+//! The table of routes. Each is served, guarded and described from its one entry, so none can lack a
+//! role, and the OpenAPI file cannot lack a route.
+
+mod guard;
+mod openapi;
+mod schema;
+mod signature;
+mod table;
+
+use std::sync::Arc;
+
+use axum::extract::DefaultBodyLimit;
+use axum::handler::Handler;
+use axum::http::Method;
+use axum::routing::{MethodFilter, MethodRouter, on};
+use axum::{Extension, Router, middleware};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::Admin;
+pub(crate) use guard::{Holder, Subject};
+pub(crate) use signature::Encoded;
+use signature::Signature;
+
+/// Who may call a route. Each role may do all that the earlier ones may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Anyone,
+    ReadOnly,
+    Helpdesk,
+    Admin,
+    /// For what gives out credentials, which would outlast the asker's own.
+    Operator,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        ["anyone", "read-only", "helpdesk", "admin", "operator"][self as usize]
+    }
+}
+
+pub(crate) struct Route {
+    about: About,
+    handler: MethodRouter<Arc<Admin>>,
+}
+
+struct About {
+    method: Method,
+    path: &'static str,
+    role: Role,
+    summary: &'static str,
+    /// These are JSON schemas.
+    query: Option<fn() -> Value>,
+    body: Option<fn() -> Value>,
+    answer: Option<fn() -> Value>,
+}
+
+/// `line` is a method and a path. The parameters and the answer are read off the handler's type.
+pub(crate) fn route<H, T: 'static>(
+    line: &'static str,
+    role: Role,
+    handler: H,
+    summary: &'static str,
+) -> Route
+where
+    H: Handler<T, Arc<Admin>> + Signature<T>,
+{
+    let (method, path) = line.split_once(' ').expect("a route has a method");
+    let method: Method = method.parse().expect("a route's method is valid");
+    let filter = MethodFilter::try_from(method.clone()).expect("a route's method is a usual one");
+    let (query, answer) = H::schemas();
+    Route {
+        about: About {
+            method,
+            path,
+            role,
+            summary,
+            query,
+            body: None,
+            answer,
+        },
+        handler: on(filter, handler),
+    }
+}
+
+impl Route {
+    /// The type that the handler gives to `parse_body`.
+    pub fn takes<B: DeserializeOwned>(mut self) -> Self {
+        self.about.body = Some(schema::of::<B>);
+        self
+    }
+
+    pub fn takes_up_to(self, bytes: usize) -> Self {
+        Self {
+            handler: self.handler.layer(DefaultBodyLimit::max(bytes)),
+            ..self
+        }
+    }
+
+    /// For the handler's `Extension`.
+    pub fn with(self, value: impl Clone + Send + Sync + 'static) -> Self {
+        Self {
+            handler: self.handler.layer(Extension(value)),
+            ..self
+        }
+    }
+}
+
+impl Admin {
+    pub fn into_router(self) -> Router {
+        let (admin, mut router) = (Arc::new(self), Router::new());
+        for Route { about, handler } in table::all() {
+            let (path, guard) = (
+                about.path,
+                Arc::new(guard::Guard::new(admin.clone(), about)),
+            );
+            let guard = middleware::from_fn_with_state(guard, guard::check);
+            router = router.route(path, handler.route_layer(guard));
+        }
+        router.with_state(admin)
+    }
+}

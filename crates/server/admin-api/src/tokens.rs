@@ -1,0 +1,201 @@
+//! Tokens with a name and a role. Their hashes are part of the `Membership`, so every node saves them,
+//! and a coordinator that was restored gets the revocations back.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use candor_cluster::{NamedToken, Orders};
+use candor_config::{OPERATOR, new_token, token_hash};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use crate::error::parse_body;
+use crate::routes::{Holder, Role};
+use crate::{Admin, ApiError, Shared};
+
+pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
+const TOKENS_LEVEL: u64 = 4;
+const PREFIX: &str = "candor_";
+const MAX_NAME_BYTES: usize = 64;
+const MAX_TOKENS: usize = 500;
+/// A revoked one's hash is kept for ever, in a record that must fit in etcd.
+const MAX_TOKENS_EVER: usize = 4000;
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Named {
+    pub name: String,
+    pub role: String,
+}
+
+/// The only time that it is shown.
+#[derive(Serialize, Deserialize)]
+pub struct MadeToken {
+    pub token: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Tokens {
+    pub tokens: Vec<NamedToken>,
+}
+
+/// When the last successful read of the coordinator began. Requests that wait together share one.
+#[derive(Default)]
+pub struct LastRecheck(Mutex<Option<Instant>>);
+
+impl Admin {
+    pub(crate) async fn holder_of(&self, token: &str, needed: Role) -> Result<Holder, ApiError> {
+        match self.overseer.holder_of(token).await {
+            Some(OPERATOR) => {
+                return Ok(Holder {
+                    name: "the operator".into(),
+                    role: Role::Operator,
+                });
+            }
+            Some(node) => {
+                return Ok(Holder {
+                    name: format!("node {node}"),
+                    role: Role::Admin,
+                });
+            }
+            None if token.starts_with(PREFIX) => {}
+            None => return Err(ApiError::BadToken),
+        }
+        // Monitors must see an outage of the coordinator. All else waits until revocations are known.
+        let is_looking = needed == Role::ReadOnly;
+        let is_current =
+            (!is_looking || self.coordinator.is_reachable()) && self.recheck_tokens().await;
+        let known = self.overseer.named_token(&token_hash(OPERATOR, token).1);
+        let NamedToken { name, role, .. } = known.ok_or(ApiError::BadToken)?;
+        let role = role_named(&role).ok_or(ApiError::BadToken)?;
+        match is_current || is_looking {
+            true => Ok(Holder { name, role }),
+            false => Err(ApiError::TokenUnchecked),
+        }
+    }
+
+    async fn recheck_tokens(&self) -> bool {
+        let asked = Instant::now();
+        let recheck = async {
+            let mut last = self.last_recheck.0.lock().await;
+            if last.is_none_or(|it| it < asked) {
+                let began = Instant::now();
+                self.overseer
+                    .learn(&self.coordinator.orders().await.ok()?.members);
+                *last = Some(began);
+            }
+            Some(())
+        };
+        tokio::time::timeout(RECHECK_TIMEOUT, recheck).await == Ok(Some(()))
+    }
+}
+
+fn role_named(name: &str) -> Option<Role> {
+    ROLES.into_iter().find(|it| it.name() == name)
+}
+
+pub(crate) async fn show_own(Extension(Holder { name, role }): Extension<Holder>) -> Json<Named> {
+    Json(Named {
+        name,
+        role: role.name().into(),
+    })
+}
+
+pub(crate) async fn list(State(admin): Shared) -> Result<Json<Tokens>, ApiError> {
+    admin
+        .overseer
+        .learn(&admin.coordinator.orders().await?.members);
+    let mut tokens = Vec::from_iter(
+        admin
+            .overseer
+            .membership()
+            .named_tokens
+            .into_values()
+            .flatten(),
+    );
+    tokens.sort_by(|one, other| one.name.cmp(&other.name));
+    Ok(Json(Tokens { tokens }))
+}
+
+pub(crate) async fn add(
+    State(admin): Shared,
+    body: Bytes,
+) -> Result<(StatusCode, Json<MadeToken>), ApiError> {
+    let Named { name, role } = parse_body(&body)?;
+    let refuse = |why: String| Err(ApiError::BadRequest(why));
+    let is_plain = |it: u8| it.is_ascii_alphanumeric() || b"-_.@".contains(&it);
+    if name.len() > MAX_NAME_BYTES
+        || !name.starts_with(char::is_alphanumeric)
+        || !name.bytes().all(is_plain)
+    {
+        refuse(format!(
+            "a name has up to {MAX_NAME_BYTES} letters, digits and `-_.@`, and begins with a letter or digit"
+        ))?;
+    }
+    if role_named(&role).is_none() {
+        refuse(format!(
+            "the roles are {}",
+            ROLES.map(Role::name).join(", ")
+        ))?;
+    }
+    let (token, known) = (
+        format!("{PREFIX}{}", new_token()),
+        admin.overseer.membership(),
+    );
+    let hash = token_hash(OPERATOR, &token).1;
+    let new = NamedToken {
+        name,
+        role,
+        created_unix_seconds: jiff::Timestamp::now().as_second(),
+    };
+    let insert = |orders: &mut Orders| {
+        orders.recall(&known);
+        let tokens = &mut orders.members.named_tokens;
+        if tokens.contains_key(&hash) {
+            return Ok(());
+        }
+        if orders.levels.cluster < TOKENS_LEVEL {
+            refuse(
+                "older nodes would not know the token; run `candor upgrade finish` first".into(),
+            )?;
+        }
+        if tokens.values().flatten().any(|it| it.name == new.name) {
+            return Err(ApiError::TokenExists(new.name.clone()));
+        }
+        if tokens.values().flatten().count() >= MAX_TOKENS || tokens.len() >= MAX_TOKENS_EVER {
+            refuse(format!(
+                "a cluster has at most {MAX_TOKENS} tokens, and {MAX_TOKENS_EVER} with the revoked ones"
+            ))?;
+        }
+        tokens.insert(hash.clone(), Some(new.clone()));
+        Ok(())
+    };
+    admin
+        .overseer
+        .learn(&admin.coordinator.change_orders(insert).await?.members);
+    Ok((StatusCode::CREATED, Json(MadeToken { token })))
+}
+
+pub(crate) async fn revoke(
+    State(admin): Shared,
+    Path(name): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    let (known, mut was_found) = (admin.overseer.membership(), false);
+    let revoke = |orders: &mut Orders| {
+        orders.recall(&known);
+        for token in orders.members.named_tokens.values_mut() {
+            was_found |= token.take_if(|it| it.name == name).is_some();
+        }
+        Ok::<_, ApiError>(())
+    };
+    admin
+        .overseer
+        .learn(&admin.coordinator.change_orders(revoke).await?.members);
+    was_found
+        .then_some(StatusCode::NO_CONTENT)
+        .ok_or(ApiError::NoSuchToken)
+}

@@ -1,0 +1,52 @@
+//! Carries what the nodes' admin APIs ask each other about events and timings. It means nothing here.
+
+use std::pin::Pin;
+
+use candor_replica::NodeId;
+
+use crate::Host;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+
+const EVENTS_LEVEL: u64 = 4;
+
+pub type AdminAnswerer =
+    Box<dyn Fn(Vec<u8>) -> Pin<Box<dyn Future<Output = Option<Vec<u8>>> + Send>> + Send + Sync>;
+
+impl Host {
+    /// # Panics
+    /// If called twice.
+    pub fn serve_admin_questions(&self, answerer: AdminAnswerer) {
+        assert!(
+            self.0.admin_answerer.set(answerer).is_ok(),
+            "a node has one admin API"
+        );
+    }
+
+    /// Not while an older node could delete an account and leave its events. A new node knows no level.
+    pub fn keeps_events(&self) -> bool {
+        !(1..EVENTS_LEVEL).contains(&self.level())
+    }
+
+    /// The caller bounds the wait.
+    pub async fn ask_admin(&self, node: NodeId, question: Vec<u8>) -> Option<Vec<u8>> {
+        if node != self.me() && self.level() < EVENTS_LEVEL {
+            return None;
+        }
+        match self.ask(node, Question::Admin(question.into())).await {
+            Response::Admin(answer) => Some(answer.into()),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn answer_admin(&self, question: Vec<u8>, asker: Asker) {
+        let Some(answerer) = self.0.admin_answerer.get() else {
+            return self.respond(asker, Response::Nothing);
+        };
+        let (host, answer) = (self.clone(), answerer(question));
+        self.0.runtime.spawn(async move {
+            let answer = answer.await.map(|it| Response::Admin(it.into()));
+            host.respond(asker, answer.unwrap_or(Response::Nothing));
+        });
+    }
+}
