@@ -66,7 +66,7 @@ class Events(ClusterCase):
         bodies = third.imap(ANN).bodies()
         for uid, place in enumerate((0, 1, 4, 5), start=1):
             self.assertEqual(replies[place][1], f"2.0.0 {ids[place]} Saved")
-            self.assertIn(f" with LMTP id {ids[place]}\r\n".encode(), bodies[uid])
+            self.assertIn(f" with LMTP\r\n\tid {ids[place]} for <".encode(), bodies[uid])
         [_, row] = self.cluster.command("user history", ANN, "--contains", ids[1]).stdout.splitlines()
         self.assertIn("saved=Lists:1,INBOX:2 sieve=fileinto", row)
         scripts = fields(history(third, ANN, event="script")["events"], "protocol", "action", "script")
@@ -165,7 +165,11 @@ class Events(ClusterCase):
 
     def test_a_webhook_gets_what_waited_for_it_and_the_rest_is_counted(self):
         node, hook, secret = self.nodes[0], Webhook(), "sixteen-or-more-characters"
-        restart(node, f'[events]\nlog = false\n[events.webhook]\nurl = "{hook.url}"\nsecret = "{secret}"\nevents = ["folder_rename"]')
+        restart(
+            node,
+            f'[events]\nlog = false\n[events.webhook]\nurl = "{hook.url}"\nsecret = "{secret}"\n'
+            'events = ["folder_rename"]',
+        )
         self.cluster.wait_healthy()
         hook.code = 503
         # Each event takes 4 kB, so these are more than the queue holds.
@@ -182,5 +186,7 @@ class Events(ClusterCase):
         wait_until(lambda: metrics(node)['candor_events_total{sink="webhook"}'] == renames - dropped, "the rest")
         self.assertEqual([int(it["folder"].rstrip('"')) for it in hook.events()], list(range(renames - int(dropped))))
         for headers, body in hook.taken:
-            self.assertEqual(headers["X-Candor-Signature"], "sha256=" + hmac.digest(secret.encode(), body, "sha256").hex())
+            self.assertEqual(
+                headers["X-Candor-Signature"], "sha256=" + hmac.digest(secret.encode(), body, "sha256").hex()
+            )
         self.assertNotIn("folder_rename", node.logged())

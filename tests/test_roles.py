@@ -11,7 +11,15 @@ from harness.events import history, restart
 from harness.system import wait_until
 
 ROLES = ["anyone", "read-only", "helpdesk", "admin", "operator"]
-TYPES = {"object": dict, "array": list, "string": str, "integer": int, "number": int | float, "boolean": bool, "null": type(None)}
+TYPES = {
+    "object": dict,
+    "array": list,
+    "string": str,
+    "integer": int,
+    "number": int | float,
+    "boolean": bool,
+    "null": type(None),
+}
 
 
 def fits(value, schema):
@@ -85,7 +93,9 @@ class Revocation(RolesCase):
         def codes(token, path="/v1/users"):
             return {node.http("GET", path, token)[0] for node in nodes}
 
-        resets = [nodes[0].http("PUT", f"/v1/users/{address(n)}/password", helpdesk, {"password": "x"})[0] for n in (0, 1)]
+        resets = [
+            nodes[0].http("PUT", f"/v1/users/{address(n)}/password", helpdesk, {"password": "x"})[0] for n in (0, 1)
+        ]
         self.assertEqual(resets, [204, 403])
         self.assertIn("exists already", self.cluster.command("token add", "a-admin", "--role", "admin").stderr)
         self.assertEqual(codes(leaver), {200})
@@ -98,7 +108,9 @@ class Revocation(RolesCase):
         self.etcd.restore(backup)
         wait_until(lambda: codes(f"Bearer {nodes[0].token}", "/v1/tokens") == {200}, "the coordinator")
         self.assertEqual(codes(leaver, "/v1/token"), {401})
-        self.assertEqual([it["name"] for it in nodes[1].admin("GET", "/v1/tokens")["tokens"]], ["a-helpdesk", "a-read-only"])
+        self.assertEqual(
+            [it["name"] for it in nodes[1].admin("GET", "/v1/tokens")["tokens"]], ["a-helpdesk", "a-read-only"]
+        )
 
 
 class Listing(ClusterCase):

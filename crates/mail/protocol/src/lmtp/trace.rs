@@ -42,8 +42,8 @@ impl Trace<'_> {
         let rest = format!(
             ">\r\nDelivered-To: {recipient}\r\n\
              Received: from {client} ([{family}{peer}])\r\n\
-             \tby {server} with LMTP{secure} id {id}\r\n\
-             \tfor <{recipient}>; {date}\r\n"
+             \tby {server} with LMTP{secure}\r\n\
+             \tid {id} for <{recipient}>; {date}\r\n"
         );
         [b"Return-Path: <", self.sender, rest.as_bytes()]
             .concat()

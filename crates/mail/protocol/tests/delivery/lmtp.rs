@@ -85,8 +85,8 @@ async fn a_message_is_stored_as_sent_behind_its_trace() {
     assert!(output.ends_with(&format!("250 2.0.0 {id} Saved\r\n221 2.0.0 Bye\r\n")));
     let trace = format!(
         "Return-Path: <\"a> b\"@c>\r\nDelivered-To: u0@example.test\r\n\
-          Received: from evil_X:__y_ ([192.0.2.1])\r\n\tby localhost with LMTP id {id}\r\n\
-          \tfor <u0@example.test>; "
+          Received: from evil_X:__y_ ([192.0.2.1])\r\n\tby localhost with LMTP\r\n\
+          \tid {id} for <u0@example.test>; "
     );
     assert!(service.inbox(0)[0].starts_with(trace.as_bytes()));
     assert_eq!(received(&service, 0), [b".a\r\n\xff\0\n.\n\r\n"]);
