@@ -71,8 +71,12 @@ impl Drop for Running {
 }
 
 impl Passwords {
-    pub fn start(keepers: Arc<Keepers>) -> io::Result<Self> {
-        Ok(Self::new(Pool::start()?, keepers))
+    /// A node with more `copies` has the memory for more hashes at once.
+    pub fn start(
+        keepers: Arc<Keepers>,
+        copies: impl Fn() -> usize + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        Ok(Self::new(Pool::start(copies)?, keepers))
     }
 
     #[cfg(test)]

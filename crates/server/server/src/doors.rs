@@ -104,7 +104,14 @@ impl Doors {
             coordinator.clone(),
             config.cluster.clone(),
         );
-        let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
+        let (host, keepers) = (
+            service.host.clone(),
+            start_keepers(&service.host, &config.cluster.secret().0),
+        );
+        if tls.imap.is_some() {
+            crate::ticket_keys::share(tls.ticket_keys, host.clone(), keepers.clone());
+        }
+        let passwords = Passwords::start(keepers, move || host.copy_count())?;
         for door in [&mut self.imap, &mut self.lmtp]
             .into_iter()
             .chain(&mut self.imaps)

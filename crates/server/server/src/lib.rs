@@ -18,6 +18,7 @@ mod seldom;
 mod shutdown;
 mod sieve;
 mod stream;
+mod ticket_keys;
 mod tls;
 
 use std::convert::Infallible;

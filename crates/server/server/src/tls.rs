@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_admin_api::Certificates;
 use candor_cluster::{PeerTls, certified_name};
 use candor_config::{Config, CoordinatorChoice, NodeFiles};
-use candor_tls::{Acceptor, Connector, Mutual, Reload, Reloaded};
+use candor_tls::{Acceptor, Connector, Mutual, Reload, Reloaded, TicketKeys};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -21,6 +21,7 @@ pub struct NodeTls {
     pub admin: Option<Acceptor>,
     pub peers: Option<PeerTls>,
     pub etcd: Option<Connector>,
+    pub ticket_keys: TicketKeys,
     pub certificates: Certificates,
 }
 
@@ -42,6 +43,7 @@ impl NodeTls {
         if let Some(files) = &config.tls.mail {
             let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
             let imap = Acceptor::load(files.clone(), cores.div_ceil(CORES_PER_HANDSHAKE_THREAD))?;
+            let imap = imap.with_ticket_keys(tls.ticket_keys.clone());
             tls.certificates.push(("mail", imap.files()));
             (tls.lmtp, tls.imap) = (Some(imap.with_own_thread()?), Some(imap));
         }

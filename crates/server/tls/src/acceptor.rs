@@ -14,7 +14,7 @@ use tokio_rustls::TlsStream;
 use crate::handshakes::Handshakes;
 use crate::material::{Material, accepting_provider};
 use crate::reload::Loaded;
-use crate::{PairFiles, Reload, TlsError};
+use crate::{PairFiles, Reload, TicketKeys, TlsError, tickets};
 
 const HURRIED_TIME_LIMIT: Duration = Duration::from_millis(250);
 
@@ -23,6 +23,7 @@ pub struct Acceptor {
     config: Arc<dyn Fn() -> Arc<ServerConfig> + Send + Sync>,
     files: Arc<dyn Reload>,
     handshakes: Arc<Handshakes>,
+    ticket_keys: Option<TicketKeys>,
     is_hurried: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
@@ -43,6 +44,7 @@ impl Acceptor {
             files: loaded.clone(),
             config: Arc::new(move || pick(&loaded.get()).clone()),
             handshakes: Arc::new(Handshakes::start(threads)?),
+            ticket_keys: None,
             is_hurried: Arc::new(|| false),
         })
     }
@@ -53,6 +55,15 @@ impl Acceptor {
             handshakes: Arc::new(Handshakes::start(1)?),
             ..self.clone()
         })
+    }
+
+    /// Sessions of TLS 1.3 then resume on any server that has these keys.
+    pub fn with_ticket_keys(self, keys: TicketKeys) -> Self {
+        let ticket_keys = Some(keys);
+        Self {
+            ticket_keys,
+            ..self
+        }
     }
 
     /// While `is_hurried` says so, a handshake that is not quick is given up.
@@ -70,7 +81,11 @@ impl Acceptor {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let mut handshake = pin!(self.handshakes.accept((self.config)(), stream));
+        let config = match &self.ticket_keys {
+            Some(keys) => tickets::for_one_connection(&(self.config)(), keys),
+            None => (self.config)(),
+        };
+        let mut handshake = pin!(self.handshakes.accept(config, stream));
         loop {
             match timeout(HURRIED_TIME_LIMIT, &mut handshake).await {
                 Ok(result) => return result,

@@ -13,6 +13,8 @@ mod handshakes;
 mod material;
 mod mutual;
 mod reload;
+mod ticket_keys;
+mod tickets;
 
 pub use acceptor::Acceptor;
 pub use authority::{Authority, Issued};
@@ -21,4 +23,5 @@ pub use error::TlsError;
 pub use material::{PairFiles, provider};
 pub use mutual::{Mutual, has_name};
 pub use reload::{Expiry, Reload, Reloaded};
+pub use ticket_keys::TicketKeys;
 pub use tokio_rustls::TlsStream;

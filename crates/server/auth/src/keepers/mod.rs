@@ -5,12 +5,13 @@
 //! That a password fits a hash stays true for ever, so nothing is ever revoked. Every message may
 //! be lost, at the price of one more hash.
 //!
-//! The throttle's debts have keepers too. Its messages travel under the same seals.
+//! The throttle's debts have keepers too, as do the keys of TLS tickets. Their messages travel under the same seals.
 
 mod keeper;
 mod seal;
 #[cfg(test)]
 mod tests;
+mod tickets;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -69,13 +70,14 @@ pub enum Advice {
     },
 }
 
-/// Answers a message about debts. It is called on the link's task, and must not wait.
-pub type DebtKeeper = Box<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
+/// Answers a message about debts or tickets. It is called on the link's task, and must not wait.
+pub type Responder = Box<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
 
 #[derive(Serialize, Deserialize)]
 enum Topic {
     Passwords(Message),
     Debts(Vec<u8>),
+    TicketKeys(Vec<u8>),
 }
 
 pub struct Keepers {
@@ -83,7 +85,8 @@ pub struct Keepers {
     peers: Box<dyn Peers>,
     seals: Seals,
     own: Keeper,
-    debts: OnceLock<DebtKeeper>,
+    debts: OnceLock<Responder>,
+    ticket_keys: OnceLock<Responder>,
 }
 
 impl Keepers {
@@ -95,6 +98,7 @@ impl Keepers {
             seals: Seals::new(secret),
             own: Keeper::new(),
             debts: OnceLock::new(),
+            ticket_keys: OnceLock::new(),
         })
     }
 
@@ -166,12 +170,13 @@ impl Keepers {
             .respond(sealed, |topic| match postcard::from_bytes(topic).ok()? {
                 Topic::Passwords(message) => postcard::to_stdvec(&self.own.handle(message)).ok(),
                 Topic::Debts(message) => self.debts.get()?(&message),
+                Topic::TicketKeys(list) => self.ticket_keys.get()?(&list),
             })
     }
 
     /// # Panics
     /// If called twice.
-    pub fn serve_debts(&self, keeper: DebtKeeper) {
+    pub fn serve_debts(&self, keeper: Responder) {
         assert!(self.debts.set(keeper).is_ok(), "a node has one throttle");
     }
 

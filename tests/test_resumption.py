@@ -1,0 +1,43 @@
+"""A TLS session resumes on any node, wherever that keeps its forward secrecy."""
+
+import ssl
+
+from harness import tls
+from harness.case import ClusterCase
+from harness.system import connect, wait_until
+
+
+def visit(context, node, session=None):
+    """Returns whether the session was resumed, and the one to offer next."""
+    plain, host = connect(node.entry["imaps"], 30), tls.host_of(node.entry["imaps"])
+    with context.wrap_socket(plain, server_hostname=host, session=session) as secure:
+        # Tickets come before the greeting.
+        assert secure.recv(4) == b"* OK"
+        return secure.session_reused, secure.session
+
+
+def resumes(context, first, second):
+    return visit(context, second, visit(context, first)[1])[0]
+
+
+class Resumption(ClusterCase):
+    def test_tls_1_3_resumes_on_any_node_and_after_a_restart_but_1_2_only_where_it_began(self):
+        nodes = self.start(tls=True, users=1, databases=1).nodes
+        modern, old = (tls.trusting(self.cluster.description["ca_file"]) for _ in range(2))
+        old.maximum_version = ssl.TLSVersion.TLSv1_2
+        wait_until(lambda: all(resumes(modern, a, b) for a in nodes for b in nodes), "shared keys")
+        self.assertEqual([resumes(old, nodes[0], it) for it in nodes], [True, False, False])
+
+        session = visit(modern, nodes[0])[1]
+        for node in nodes:
+            node.kill()
+            node.start()
+            wait_until(lambda node=node: visit(modern, node, session)[0], "its keys to return")
+
+        # No key is on a disk, or follows from a config.
+        for node in nodes:
+            node.kill()
+        for node in nodes:
+            node.start()
+        wait_until(lambda: resumes(modern, nodes[0], nodes[1]), "new keys")
+        self.assertFalse(visit(modern, nodes[1], session)[0])
