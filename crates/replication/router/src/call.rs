@@ -8,6 +8,7 @@
 //! | `Overtaken` | send again at once with the new position, to show that the client still waits |
 //! | `Advancing` | send again at once, with a new deadline |
 //! | `Behind` | the same, but for four minutes at most |
+//! | `Repairing` | send again at once, as a retry |
 //! | `NotBegun` | like `NotActive`, unless the deadline is near |
 //! | another copy is believed active | send there at once |
 //! | the deadline | done: "try again" |
@@ -227,6 +228,7 @@ impl Route {
                 (call.pause, call.advanced) = (FIRST_RETRY_PAUSE, now);
                 self.retry(call, call.way)
             }
+            Err(Refusal::Repairing) => self.retry(call, call.way),
             Err(Refusal::Behind) if now >= call.advanced + MAX_WAIT_BEHIND => {
                 call.fail(Refusal::Unavailable)
             }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use candor_mail::{Address, Refusal};
+use candor_disk::DatabaseId;
+use candor_mail::{AccountKey, Address, Refusal};
 use candor_router::{ADMISSION_TICK, Admission, Applicant, Cause, Route};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -114,6 +115,11 @@ impl Host {
             Box::pin(tokio::time::sleep(delay)).await;
         }
         Err(Refusal::Busy)
+    }
+
+    /// For an account that waits for a page's repair.
+    pub(crate) fn excuse_queries(&self, database: DatabaseId, account: AccountKey) {
+        (self.0.admission).update(|admission, now| admission.excuse(now, database.0, account));
     }
 
     /// Whether a client that has just connected may stay.

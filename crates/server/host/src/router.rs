@@ -158,6 +158,9 @@ impl Host {
                 _ = active_changed.changed() => Event::ActiveChanged,
                 () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
             };
+            if matches!(event, Event::Answer(Err(Refusal::Repairing))) {
+                self.excuse_queries(database, request.account.key());
+            }
             let now = started.elapsed();
             step = self.with_links(|links| {
                 route.update(|route| route.step(&mut pending.call, now, event, links))

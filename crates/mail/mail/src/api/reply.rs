@@ -279,6 +279,10 @@ pub enum Refusal {
     /// Only for a mover, which must look again at how things stand.
     #[error("the handover has been overtaken")]
     StaleHandover,
+    /// Never reaches a session. The query needs a page that is being repaired. Send it again as a
+    /// retry, which waits for that.
+    #[error("the mail is being repaired")]
+    Repairing,
 }
 
 impl Refusal {
@@ -295,6 +299,7 @@ impl Refusal {
                 | Self::NotBegun
                 | Self::FoundNoRoom
                 | Self::Behind
+                | Self::Repairing
                 | Self::Moved { .. }
                 | Self::StaleHandover
                 | Self::NewEra(_)

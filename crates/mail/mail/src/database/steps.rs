@@ -15,7 +15,9 @@ use super::{Clock, Database, Output};
 use crate::job::{Result, Stop, Time};
 use crate::quarantine::giving_up::Losses;
 use crate::request;
-use crate::{Change, CommitPoint, Operation, Refusal, Step};
+use crate::{Call, Change, CommitPoint, Operation, Refusal, Step};
+
+const REPAIRING_LEVEL: u64 = 4;
 
 /// What the steps of one run know about it.
 pub(super) struct Attempt {
@@ -258,8 +260,15 @@ impl Database {
             Err(Stop::Interrupted(Interrupt::Wait)) => return false,
             Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
                 job.awaited_repair = Some(page);
+                let must_tell = wants_word_of_repair(&job.call)
+                    && attempt
+                        .time
+                        .cluster_level
+                        .is_none_or(|it| it >= REPAIRING_LEVEL);
                 if self.is_lost(page) {
                     self.turn_away(attempt.id, page);
+                } else if must_tell {
+                    self.finish(attempt.id, Err(Refusal::Repairing));
                 }
                 return false;
             }
@@ -362,6 +371,13 @@ impl Database {
             self.finish(id, *result);
         }
     }
+}
+
+/// A session's node would take the wait for overload, and hold its other clients back.
+fn wants_word_of_repair(Call { id, request }: &Call) -> bool {
+    !id.is_retry
+        && request.incarnation.is_some()
+        && matches!(request.operation, Operation::Query(_))
 }
 
 fn frees_mail(change: &Change) -> bool {

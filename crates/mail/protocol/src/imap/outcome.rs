@@ -87,6 +87,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::NotBegun
         | Refusal::FoundNoRoom
         | Refusal::Behind
+        | Refusal::Repairing
         | Refusal::Moved { .. }
         | Refusal::StaleHandover
         | Refusal::NewEra(_)

@@ -26,7 +26,13 @@ use super::per_account::PerAccount;
 const READS_PER_ACCOUNT: usize = 8;
 /// With this many reads under way on the node, an account has one at a time.
 const CROWDED_READS: usize = 64;
-const TURN_PATIENCE: Duration = Duration::from_secs(20);
+const TURN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read that takes longer waits for something other than the database's time, such as a repair.
+/// It is *slow*, and leaves its turn to the account's next.
+const TURN_LENGTH: Duration = Duration::from_millis(15);
+/// Further slow reads on the node keep their turns, since all may be answered at once.
+const MAX_SLOW_READS: usize = 1024;
+const MAX_SLOW_READS_PER_ACCOUNT: usize = 64;
 /// Most failovers are shorter, and should cost no client its connection.
 const UNCOUNTED_WAIT: Duration = Duration::from_secs(5);
 /// With more reads under way than this, the next ones bring only so much of any message. Nearly
@@ -50,6 +56,8 @@ struct Shared {
     limit_bytes: usize,
     held_bytes: AtomicUsize,
     reads: AtomicUsize,
+    /// These are not among the `reads`.
+    slow_reads: Semaphore,
     waiting: Mutex<Waiting>,
     readers: PerAccount<Reader>,
 }
@@ -74,12 +82,13 @@ struct Waiter {
 pub(super) struct Reader {
     outflow: Outflow,
     turns: Semaphore,
+    slow_reads: Semaphore,
     held_bytes: AtomicUsize,
 }
 
 /// A read that is under way.
 pub(super) struct Turn<'a> {
-    reads: &'a AtomicUsize,
+    reader: &'a Reader,
     _permit: SemaphorePermit<'a>,
 }
 
@@ -96,6 +105,7 @@ impl Outflow {
             limit_bytes,
             held_bytes: AtomicUsize::new(0),
             reads: AtomicUsize::new(0),
+            slow_reads: Semaphore::new(MAX_SLOW_READS),
             waiting: Mutex::default(),
             readers: PerAccount::default(),
         }))
@@ -113,6 +123,7 @@ impl Outflow {
         self.0.readers.get_or_make(account, || Reader {
             outflow: self.clone(),
             turns: Semaphore::new(READS_PER_ACCOUNT),
+            slow_reads: Semaphore::new(MAX_SLOW_READS_PER_ACCOUNT),
             held_bytes: AtomicUsize::new(0),
         })
     }
@@ -193,6 +204,10 @@ impl Default for Outflow {
 }
 
 impl Shared {
+    fn slow_read_count(&self) -> usize {
+        MAX_SLOW_READS - self.slow_reads.available_permits()
+    }
+
     fn choose_victim(&self, waiting: &Waiting) -> u64 {
         let share = self.limit_bytes / SHARES;
         let is_greedy = |reader: &Reader| reader.held_bytes.load(Relaxed) > share;
@@ -239,7 +254,7 @@ impl Reader {
         let own_bytes = self.held_bytes.load(Relaxed) + 4 * PIECE_BYTES;
         own_bytes <= shared.limit_bytes / SHARES
             && self.outflow.held_bytes() < shared.limit_bytes / 4
-            && shared.reads.load(Relaxed) < MAX_LARGE_READS
+            && shared.reads.load(Relaxed) + shared.slow_read_count() < MAX_LARGE_READS
     }
 
     /// For work that may wait behind a long change. None if the session must give up `held_bytes`.
@@ -272,7 +287,7 @@ impl Reader {
             Ok(permit) => permit,
             Err(_) => {
                 // Boxed, because an idle session is as large as its largest future.
-                let mut turn = Box::pin(timeout(TURN_PATIENCE, self.turns.acquire_many(turns)));
+                let mut turn = Box::pin(timeout(TURN_TIMEOUT, self.turns.acquire_many(turns)));
                 match self
                     .outflow
                     .watch(turn.as_mut(), Some(self), held_bytes)
@@ -283,7 +298,7 @@ impl Reader {
                 }
             }
         };
-        let others = reads.fetch_add(1, Relaxed);
+        let others = reads.fetch_add(1, Relaxed) + self.outflow.0.slow_read_count();
         let is_short = others >= MAX_MODEST_READS || self.outflow.is_tight();
         let limit = |bytes: &mut u64, messages: u64| {
             if is_short {
@@ -302,9 +317,29 @@ impl Reader {
             _ => {}
         }
         Ok(Turn {
-            reads,
+            reader: self,
             _permit: permit,
         })
+    }
+}
+
+impl Turn<'_> {
+    /// Waits for the read, and ends when that does or turns out to be slow.
+    pub async fn spend_on<T>(self, mut read: Pin<&mut impl Future<Output = T>>) -> T {
+        let reader = self.reader;
+        // Boxed, because an idle session is as large as its largest future.
+        if let Ok(outcome) = Box::pin(timeout(TURN_LENGTH, read.as_mut())).await {
+            return outcome;
+        }
+        let places = [&reader.slow_reads, &reader.outflow.0.slow_reads];
+        let _turn_or_places = match places.map(Semaphore::try_acquire) {
+            [Ok(own), Ok(shared)] => {
+                drop(self);
+                Ok((own, shared))
+            }
+            _ => Err(self),
+        };
+        read.await
     }
 }
 
@@ -316,7 +351,7 @@ impl Wait<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.reads.fetch_sub(1, Relaxed);
+        self.reader.outflow.0.reads.fetch_sub(1, Relaxed);
     }
 }
 

@@ -160,13 +160,17 @@ impl<S: MailService> User<S> {
     }
 
     pub async fn call(&self, mut request: Request, held_bytes: usize) -> Result<Reply, Refusal> {
-        let _turn = match &mut request.operation {
+        let turn = match &mut request.operation {
             Operation::Query(query) if Reader::must_admit(query) => {
                 Some(self.reader().admit(query, held_bytes).await?)
             }
             _ => None,
         };
-        self.service.call(request).await
+        let call = std::pin::pin!(self.service.call(request));
+        match turn {
+            Some(turn) => turn.spend_on(call).await,
+            None => call.await,
+        }
     }
 }
 

@@ -128,9 +128,7 @@ async fn mail_that_waits_long_to_be_marked_as_seen_is_counted() {
     }
 }
 
-// Known issue, expected to fail: a session is not told that its read waits for a repair.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it waited behind the others")]
 async fn reads_that_wait_for_a_repair_hold_up_no_other_read_of_their_account() {
     let ((world, _), outflow) = (World::with_messages(2).await, Outflow::default());
     let mut repairing = world.clone();

@@ -6,11 +6,12 @@
 //! here, in a [`Queue`] for each database, where they cost nothing and can still be refused.
 //!
 //! A database leaves a third of the window's room to others, and an account most of its database's.
+//! Beside modest accounts, a greedy one has only a few operations under way.
 //!
 //! | a long queue that | means |
 //! |---|---|
 //! | shrinks | a burst, or what a pause has left |
-//! | follows a failover, or a fall in the rate of answers | a pause, or a slow peer |
+//! | follows a failover, or a fall in the rate of answers with no great rise in arrivals | a pause, or a slow peer |
 //! | has a window that is still opening, or far over its target | nothing yet |
 //! | is none of these for 200 ms | overload |
 
@@ -68,6 +69,8 @@ pub struct Admission<T> {
     backlogged: BTreeSet<(u32, bool)>,
     /// Those that take up room, oldest first.
     passes: BTreeMap<u64, Pass>,
+    /// Those that take no room and say nothing of the load, with when each began.
+    excused: BTreeMap<u64, Duration>,
     last_number: u64,
     waiting: usize,
     is_crowded: bool,
@@ -86,6 +89,7 @@ impl<T> Default for Admission<T> {
             queues: BTreeMap::new(),
             backlogged: BTreeSet::new(),
             passes: BTreeMap::new(),
+            excused: BTreeMap::new(),
             last_number: 0,
             waiting: 0,
             is_crowded: false,
@@ -146,6 +150,9 @@ impl<T> Admission<T> {
             self.grace_ends = now + FAILOVER_GRACE;
         }
         let is_greedy = queue.is_greedy(applicant.account);
+        if !is_greedy {
+            window.count_arrival(now);
+        }
         if !self.is_crowded || !is_greedy && queue.room(window) > 0 {
             return Some(self.issue(now, applicant, is_greedy));
         }
@@ -170,7 +177,11 @@ impl<T> Admission<T> {
             ..
         } = pass.applicant;
         let delay = now.saturating_sub(pass.began);
-        self.window(active, is_change).count_answer(now);
+        self.window(active, is_change)
+            .count_answer(now, pass.is_greedy);
+        if self.excused.remove(&pass.number).is_some() {
+            return;
+        }
         if !self.is_crowded {
             if !pass.is_greedy {
                 self.window(active, is_change).note_calm_delay(delay);
@@ -183,6 +194,18 @@ impl<T> Admission<T> {
         let window = self.window(active, is_change);
         window.note_delay(now, delay, pass.is_greedy, is_wanted);
         self.fill(now, active, is_change);
+    }
+
+    /// The account's queries that are under way wait for a repair, which fewer of them would not hasten.
+    pub fn excuse(&mut self, now: Duration, database: u32, account: AccountKey) {
+        let is_its = |Pass { applicant: it, .. }: &Pass| {
+            (it.database, it.account, it.is_change) == (database, account, false)
+        };
+        for pass in Vec::from_iter(self.passes.values().copied().filter(is_its)) {
+            self.release(pass);
+            self.excused.insert(pass.number, pass.began);
+            self.fill(now, pass.applicant.active, false);
+        }
     }
 
     /// `lateness` is how long ago it was due.
@@ -306,6 +329,12 @@ impl<T> Admission<T> {
             && now >= oldest.began + PASS_LIFETIME
         {
             self.release(oldest);
+        }
+        // A pass that nobody waited for is never given back.
+        while let Some(oldest) = self.excused.first_entry()
+            && now >= *oldest.get() + crate::CALL_TIMEOUT
+        {
+            oldest.remove();
         }
     }
 

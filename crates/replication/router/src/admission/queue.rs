@@ -141,7 +141,7 @@ impl<T> Queue<T> {
         let ranks =
             greedy.map(|(&account, it)| (self.accounts[&account].running, it[0].since, account));
         let (running, _, account) = ranks.min()?;
-        (2 * running < room).then_some(Choice::Greedy(account))
+        (2 * running < room && running < window.greedy_limit()).then_some(Choice::Greedy(account))
     }
 
     pub fn take(&mut self, choice: Choice, now: Duration) -> Waiter<T> {

@@ -218,9 +218,8 @@ fn a_greedy_account_or_database_is_refused_and_its_neighbours_are_not() {
     }
 }
 
-/// Known issue: a window aims at 80 ms, and a flood fills it. The model has no shares at the active.
+/// The model has no shares at the active.
 #[test]
-#[should_panic(expected = "its neighbours waited")]
 fn a_greedy_account_keeps_its_neighbours_within_25_ms() {
     let mut world = World::calm();
     world.run(10_000, |world| {
@@ -231,9 +230,8 @@ fn a_greedy_account_keeps_its_neighbours_within_25_ms() {
     assert!(p99_ms <= 25, "its neighbours waited {p99_ms} ms");
 }
 
-/// Known issue: a saturated disk works in fits, and each is taken for a pause, which refuses nobody.
+/// A saturated disk works in fits, and none may pass for a pause, which refuses nobody.
 #[test]
-#[should_panic(expected = "those let in waited")]
 fn those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits() {
     let mut world = World::calm();
     world.run(20_000, |world| {
@@ -243,4 +241,28 @@ fn those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits() {
     });
     let p99_ms = world.p99_ms(|_| true);
     assert!(p99_ms <= 500, "those let in waited {p99_ms} ms");
+}
+
+#[test]
+fn queries_that_wait_for_repairs_take_no_room_and_narrow_no_window() {
+    let (mut admission, ms) = (Admission::default(), Duration::from_millis);
+    let query = |account| Applicant {
+        account: AccountKey(account),
+        database: 0,
+        active: NodeId(0),
+        is_change: false,
+    };
+    let enter = |admission: &mut Admission<()>, now, accounts: std::ops::Range<u64>| {
+        Vec::from_iter(accounts.filter_map(|it| admission.enter(now, query(it), || ())))
+    };
+    let (mut sent, mut repairing) = (enter(&mut admission, ms(0), 0..300), Vec::new());
+    assert!(admission.waiting() > 100);
+    while let Some(pass) = sent.pop() {
+        admission.excuse(ms(1), 0, pass.applicant.account);
+        repairing.push(pass);
+        sent.extend(admission.take_verdicts().iter().map(|it| it.1.unwrap()));
+    }
+    assert_eq!(repairing.len(), 300);
+    (repairing.into_iter()).for_each(|pass| admission.leave(ms(900), pass));
+    assert_eq!(enter(&mut admission, ms(900), 300..350).len(), 50);
 }

@@ -32,6 +32,16 @@ const USUAL_SECONDS: f64 = 5.0;
 const SLUMP_SHARE: f64 = 0.5;
 /// The backlog of a slump gets this long to begin to shrink.
 const SLUMP_GRACE: Duration = Duration::from_secs(3);
+/// A pause lowers the rate of answers, but brings no more clients. With this many times the best rate
+/// arriving, a slump explains nothing.
+const OUTPACING_FACTOR: f64 = 1.5;
+/// The time constant with which the best rate is forgotten.
+const BEST_SECONDS: f64 = 60.0;
+/// What a greedy account may have under way beside modest ones, at the least target. Each is ahead of
+/// them in every queue.
+const GREEDY_OPERATIONS: f64 = 8.0;
+/// A greedy account is held to that for this long after a modest operation has ended.
+const MODEST_MEMORY: Duration = Duration::from_secs(1);
 
 /// Delays are in seconds, and rates in answers a second.
 #[derive(Default)]
@@ -46,7 +56,10 @@ pub(super) struct Window {
     late_at_smallest: f64,
     recent_rate: f64,
     usual_rate: f64,
+    best_rate: f64,
+    arrival_rate: f64,
     rates_at: Duration,
+    has_modest_until: Duration,
     grace_ends: Duration,
 }
 
@@ -77,6 +90,14 @@ impl Window {
         (self.size as usize).saturating_sub(self.running)
     }
 
+    /// For one greedy account.
+    pub fn greedy_limit(&self) -> usize {
+        match self.rates_at < self.has_modest_until {
+            true => (GREEDY_OPERATIONS * self.target / self.least_target) as usize,
+            false => usize::MAX,
+        }
+    }
+
     /// Whether more operations would only wait longer.
     pub fn is_at_capacity(&self) -> bool {
         SETTLED_DELAY.contains(&(self.delay / self.target))
@@ -89,14 +110,19 @@ impl Window {
     }
 
     pub fn has_slumped(&self, now: Duration) -> bool {
-        now < self.grace_ends
+        now < self.grace_ends && !self.is_outpaced()
+    }
+
+    fn is_outpaced(&self) -> bool {
+        self.arrival_rate > OUTPACING_FACTOR * self.best_rate
     }
 
     pub fn tick(&mut self, now: Duration, is_overloaded: bool, any_keeps_a_queue: bool) {
         self.age_rates(now);
         let is_slump = self.free() <= self.running / 2
             && self.recent_rate < SLUMP_SHARE * self.usual_rate
-            && !is_overloaded;
+            && !is_overloaded
+            && !self.is_outpaced();
         if is_slump {
             self.grace_ends = now + SLUMP_GRACE;
         }
@@ -105,11 +131,20 @@ impl Window {
         }
     }
 
+    pub fn count_arrival(&mut self, now: Duration) {
+        self.age_rates(now);
+        self.arrival_rate += 1.0 / RECENT_SECONDS;
+    }
+
     /// For any operation that ends.
-    pub fn count_answer(&mut self, now: Duration) {
+    pub fn count_answer(&mut self, now: Duration, is_greedy: bool) {
         self.age_rates(now);
         self.recent_rate += 1.0 / RECENT_SECONDS;
         self.usual_rate += 1.0 / USUAL_SECONDS;
+        self.best_rate = self.best_rate.max(self.recent_rate);
+        if !is_greedy {
+            self.has_modest_until = now + MODEST_MEMORY;
+        }
     }
 
     /// For a modest operation on a node that is not crowded.
@@ -147,7 +182,10 @@ impl Window {
 
     fn age_rates(&mut self, now: Duration) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.rates_at, now));
-        self.recent_rate *= (-passed.as_secs_f64() / RECENT_SECONDS).exp();
+        let recent = (-passed.as_secs_f64() / RECENT_SECONDS).exp();
+        self.recent_rate *= recent;
+        self.arrival_rate *= recent;
+        self.best_rate *= (-passed.as_secs_f64() / BEST_SECONDS).exp();
         self.usual_rate *= (-passed.as_secs_f64() / USUAL_SECONDS).exp();
     }
 }

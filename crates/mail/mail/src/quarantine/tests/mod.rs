@@ -4,6 +4,7 @@ mod hidden;
 mod outbox;
 mod recent;
 mod renewal;
+mod repairing;
 mod summaries;
 mod tails;
 mod uploads;
