@@ -1,5 +1,7 @@
 """A TLS session resumes on any node, wherever that keeps its forward secrecy."""
 
+import contextlib
+import functools
 import ssl
 
 from harness import tls
@@ -16,6 +18,11 @@ def visit(context, node, session=None):
         return secure.session_reused, secure.session
 
 
+def greets(context, node):
+    with contextlib.suppress(OSError):
+        return visit(context, node)
+
+
 def resumes(context, first, second):
     return visit(context, second, visit(context, first)[1])[0]
 
@@ -25,6 +32,9 @@ class Resumption(ClusterCase):
         nodes = self.start(tls=True, users=1, databases=1).nodes
         modern, old = (tls.trusting(self.cluster.description["ca_file"]) for _ in range(2))
         old.maximum_version = ssl.TLSVersion.TLSv1_2
+        for node in nodes:
+            # Its admin port takes no plain HTTP.
+            node.answers = functools.partial(greets, modern, node)
         wait_until(lambda: all(resumes(modern, a, b) for a in nodes for b in nodes), "shared keys")
         self.assertEqual([resumes(old, nodes[0], it) for it in nodes], [True, False, False])
 

@@ -16,7 +16,7 @@ mod tests;
 mod way;
 mod witness;
 
-pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass};
+pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass, SLOW_CALL_DURATION};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
 pub use route::Route;
 pub use way::Way;

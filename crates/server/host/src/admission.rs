@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_disk::DatabaseId;
-use candor_mail::{AccountKey, Address, Refusal};
-use candor_router::{ADMISSION_TICK, Admission, Applicant, Cause, Route};
+use candor_mail::{AccountKey, Address, Operation, Refusal, Request};
+use candor_router::{ADMISSION_TICK, Admission, Applicant, Cause, Route, SLOW_CALL_DURATION};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::MissedTickBehavior;
@@ -87,15 +87,18 @@ impl SharedAdmission {
 }
 
 impl Host {
-    /// Before an operation's first call. The wait is bounded.
-    pub async fn admit(&self, account: &Address, is_change: bool) -> Result<Pass, Refusal> {
-        let database = self.database_of(account);
-        let applicant = Applicant {
+    fn applicant(&self, database: DatabaseId, account: &Address, is_change: bool) -> Applicant {
+        Applicant {
             account: account.key(),
             database: database.0,
             active: self.route(database).read(Route::active),
             is_change,
-        };
+        }
+    }
+
+    /// Before an operation's first call. The wait is bounded.
+    pub async fn admit(&self, account: &Address, is_change: bool) -> Result<Pass, Refusal> {
+        let applicant = self.applicant(self.database_of(account), account, is_change);
         let (shared, mut verdict) = (&self.0.admission, None);
         let wait = || {
             let (token, receiver) = oneshot::channel();
@@ -115,6 +118,14 @@ impl Host {
             Box::pin(tokio::time::sleep(delay)).await;
         }
         Err(Refusal::Busy)
+    }
+
+    pub(crate) fn note_call(&self, database: DatabaseId, request: &Request, took: Duration) {
+        if took > SLOW_CALL_DURATION {
+            let is_change = matches!(request.operation, Operation::Change(_));
+            let caller = self.applicant(database, &request.account, is_change);
+            (self.0.admission).update(|admission, _| admission.note_slow_call(caller, took));
+        }
     }
 
     /// For an account that waits for a page's repair.

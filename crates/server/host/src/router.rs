@@ -124,6 +124,7 @@ impl Host {
             is_done: false,
         };
         let mut sending = pin!(None);
+        let mut awaits_repair = false;
         loop {
             match step {
                 Step::Send(way, id) => {
@@ -139,6 +140,9 @@ impl Host {
                 Step::Wait => {}
                 Step::Done(result) => {
                     pending.is_done = true;
+                    if !awaits_repair {
+                        self.note_call(database, request, started.elapsed());
+                    }
                     return result;
                 }
             }
@@ -159,6 +163,7 @@ impl Host {
                 () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
             };
             if matches!(event, Event::Answer(Err(Refusal::Repairing))) {
+                awaits_repair = true;
                 self.excuse_queries(database, request.account.key());
             }
             let now = started.elapsed();

@@ -1,7 +1,8 @@
 //! Tells the sender of a change how it stands, before the sender's time runs out.
 //!
 //! A long change that has got further is answered `Advancing`, and goes on. Its sender asks again
-//! with new time, and the same job takes that sending. A change that has not begun in time is given
+//! with new time, and the same job takes that sending. So is any change that ran only after a long wait,
+//! and whose commit is slow too. A change that has not begun in time is given
 //! up here, so that its client can be told for certain that nothing happened.
 //!
 //! A call that waits for another's long change is answered `Behind` while that gets further. Its job
@@ -90,8 +91,17 @@ impl Database {
                     let report = Output::Reply(job.ticket, Err(Refusal::Advancing));
                     self.outputs.push_back(report);
                 }
+            } else if job.has_run {
+                if job.progressed >= job.arrived + REPORT_INTERVAL
+                    && now >= job.arrived + 3 * REPORT_INTERVAL
+                    && job.reported.is_none()
+                    && self.unattended.insert(id)
+                {
+                    job.reported = Some((now, committed));
+                    let report = Output::Reply(job.ticket, Err(Refusal::Advancing));
+                    self.outputs.push_back(report);
+                }
             } else if now > job.arrived + MAX_WAIT_TO_RUN
-                && !job.has_run
                 && job.answer().is_none()
                 && matches!(&job.call.request.operation, Operation::Change(it) if !it.is_about_upload())
             {

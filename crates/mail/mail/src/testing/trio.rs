@@ -366,7 +366,7 @@ impl Trio {
         }
     }
 
-    fn settle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+    pub fn settle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
         let clock = self.clock();
         while !is_done(self) {
             for node in NODES {

@@ -30,14 +30,13 @@ use candor_replica::NodeId;
 use processor::Processor;
 pub use queue::Cause;
 use queue::{OVERLOAD_MEMORY, Queue, Waiter};
+pub use window::SLOW_CALL_DURATION;
 use window::Window;
 
 /// How often a crowded node needs [`Admission::tick`].
 pub const ADMISSION_TICK: Duration = Duration::from_millis(10);
 /// Fewer operations cannot make a long queue. If they wait, something is slow or has failed.
 const CROWD_OPERATIONS: usize = 128;
-/// An older operation waits for its client, a repair or a failover, and no longer takes up room.
-const PASS_LIFETIME: Duration = Duration::from_secs(1);
 const OVERLOAD_EVIDENCE: Duration = Duration::from_millis(200);
 /// The backlog of a failover is no overload. It gets this long to begin to shrink.
 const FAILOVER_GRACE: Duration = Duration::from_secs(5);
@@ -59,6 +58,7 @@ pub struct Pass {
     applicant: Applicant,
     is_greedy: bool,
     began: Duration,
+    expires: Duration,
 }
 
 /// `T` is how the driver finds an operation that waits.
@@ -67,8 +67,8 @@ pub struct Admission<T> {
     queues: BTreeMap<(u32, bool), Queue<T>>,
     /// The queues that may have waiters.
     backlogged: BTreeSet<(u32, bool)>,
-    /// Those that take up room, oldest first.
-    passes: BTreeMap<u64, Pass>,
+    /// Those that take up room, by expiry and number.
+    passes: BTreeMap<(Duration, u64), Pass>,
     /// Those that take no room and say nothing of the load, with when each began.
     excused: BTreeMap<u64, Duration>,
     last_number: u64,
@@ -208,6 +208,16 @@ impl<T> Admission<T> {
         }
     }
 
+    /// For a call that took over [`SLOW_CALL_DURATION`]. A greedy account's may have been held back.
+    pub fn note_slow_call(&mut self, caller: Applicant, took: Duration) {
+        let queue = self.queues.get(&(caller.database, caller.is_change));
+        if !queue.is_some_and(|it| it.is_greedy(caller.account))
+            && let Some(window) = self.windows.get_mut(&(caller.active, caller.is_change))
+        {
+            window.note_slow_call(took);
+        }
+    }
+
     /// `lateness` is how long ago it was due.
     pub fn tick(&mut self, now: Duration, lateness: Duration) {
         self.processor.tick(lateness, now < self.overloaded_until);
@@ -309,8 +319,12 @@ impl<T> Admission<T> {
             applicant,
             is_greedy,
             began: now,
+            expires: now
+                + self
+                    .window(applicant.active, applicant.is_change)
+                    .pass_lifetime(),
         };
-        self.passes.insert(pass.number, pass);
+        self.passes.insert((pass.expires, pass.number), pass);
         self.window(applicant.active, applicant.is_change).running += 1;
         (self.queue((applicant.database, applicant.is_change))).begin(applicant.account);
         pass
@@ -318,7 +332,7 @@ impl<T> Admission<T> {
 
     fn release(&mut self, pass: Pass) {
         let applicant = pass.applicant;
-        if self.passes.remove(&pass.number).is_some() {
+        if self.passes.remove(&(pass.expires, pass.number)).is_some() {
             self.window(applicant.active, applicant.is_change).running -= 1;
             (self.queue((applicant.database, applicant.is_change))).end(applicant.account);
         }
@@ -326,7 +340,7 @@ impl<T> Admission<T> {
 
     fn expire_passes(&mut self, now: Duration) {
         while let Some((_, &oldest)) = self.passes.first_key_value()
-            && now >= oldest.began + PASS_LIFETIME
+            && now >= oldest.expires
         {
             self.release(oldest);
         }

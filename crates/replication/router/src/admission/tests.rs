@@ -83,6 +83,9 @@ impl World {
                 let due = now_ms + 5 + server.slowness_ms;
                 (server.answers).extend(done.map(|(pass, operation)| (due, pass, operation)));
                 for (_, pass, operation) in server.answers.extract_if(.., |it| it.0 <= now_ms) {
+                    if now > pass.began + SLOW_CALL_DURATION {
+                        (self.admission).note_slow_call(pass.applicant, now - pass.began);
+                    }
                     self.admission.leave(now, pass);
                     self.served.push((operation, now_ms - operation.began_ms));
                     self.under_way -= 1;
@@ -265,4 +268,20 @@ fn queries_that_wait_for_repairs_take_no_room_and_narrow_no_window() {
     assert_eq!(repairing.len(), 300);
     (repairing.into_iter()).for_each(|pass| admission.leave(ms(900), pass));
     assert_eq!(enter(&mut admission, ms(900), 300..350).len(), 50);
+}
+
+#[test]
+fn a_crowd_on_very_slow_disks_waits_where_it_can_be_refused() {
+    let (mut world, mut longest_queue) = (World::calm(), 0);
+    world.run(60_000, |world| {
+        // Ten operations a second each.
+        let is_paused = world.now_ms % 200 > 0;
+        (world.servers.iter_mut()).for_each(|it| (it.is_paused, it.slowness_ms) = (is_paused, 900));
+        (world.under_way..600).for_each(|_| world.begin(None, None));
+        if world.now_ms > 50_000 {
+            longest_queue = world.servers[0].queue.len().max(longest_queue);
+        }
+    });
+    assert!(world.served.len() > 1000, "{} served", world.served.len());
+    assert!(longest_queue < 50, "{longest_queue} were sent at once");
 }

@@ -7,6 +7,8 @@
 //! - the delay before the node was crowded;
 //! - the delay while there are far fewer answers than usual, which overload alone does not cause;
 //! - the delay that is left when all windows are small.
+//!
+//! Those may be the clients' own delay, or a queue after all. So slow calls narrow the window regardless.
 
 use std::time::Duration;
 
@@ -42,6 +44,13 @@ const BEST_SECONDS: f64 = 60.0;
 const GREEDY_OPERATIONS: f64 = 8.0;
 /// A greedy account is held to that for this long after a modest operation has ended.
 const MODEST_MEMORY: Duration = Duration::from_secs(1);
+/// An older operation waits for its client or a failover, unless calls have been slow of late.
+const MIN_PASS_LIFETIME: Duration = Duration::from_secs(1);
+/// A call that takes longer is *slow*: a little more queueing, and it would run out of time.
+pub const SLOW_CALL_DURATION: Duration = Duration::from_millis(1500);
+/// The time in slow calls is a mean over about this many operations.
+const SLOW_CALL_OPERATIONS: f64 = 64.0;
+const PASS_LIFETIME_IN_SLOW_TIMES: f64 = 16.0;
 
 /// Delays are in seconds, and rates in answers a second.
 #[derive(Default)]
@@ -52,6 +61,7 @@ pub(super) struct Window {
     target: f64,
     delay: f64,
     calm_delay: Option<f64>,
+    slow_call_time: f64,
     /// Operations in a row that left the delay over the target, at the smallest size.
     late_at_smallest: f64,
     recent_rate: f64,
@@ -88,6 +98,12 @@ impl Window {
 
     pub fn free(&self) -> usize {
         (self.size as usize).saturating_sub(self.running)
+    }
+
+    /// How long an operation that begins now takes up room.
+    pub fn pass_lifetime(&self) -> Duration {
+        Duration::from_secs_f64(PASS_LIFETIME_IN_SLOW_TIMES * self.slow_call_time)
+            .clamp(MIN_PASS_LIFETIME, crate::CALL_TIMEOUT)
     }
 
     /// For one greedy account.
@@ -141,10 +157,19 @@ impl Window {
         self.age_rates(now);
         self.recent_rate += 1.0 / RECENT_SECONDS;
         self.usual_rate += 1.0 / USUAL_SECONDS;
+        self.slow_call_time *= 1.0 - 1.0 / SLOW_CALL_OPERATIONS;
         self.best_rate = self.best_rate.max(self.recent_rate);
         if !is_greedy {
             self.has_modest_until = now + MODEST_MEMORY;
         }
+    }
+
+    /// It outweighs whatever its operation may add to the window, however high the target is.
+    pub fn note_slow_call(&mut self, took: Duration) {
+        let took = took.min(crate::CALL_TIMEOUT);
+        self.slow_call_time += took.as_secs_f64() / SLOW_CALL_OPERATIONS;
+        let excess = 1.0 + took.div_duration_f64(SLOW_CALL_DURATION);
+        self.size = (self.size - GAIN * excess).max(MIN_OPERATIONS);
     }
 
     /// For a modest operation on a node that is not crowded.

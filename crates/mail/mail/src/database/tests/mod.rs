@@ -160,3 +160,25 @@ fn a_claim_of_recent_whose_reply_is_never_given_leaves_the_flag() {
     trio.run_for(2 * SECOND);
     assert_eq!(recent(&mut trio, |name| Query::Select { name }), 3);
 }
+
+#[test]
+fn a_change_that_ran_late_gets_its_sender_new_time_for_the_commit_and_is_made_once() {
+    for (wait_to_run, wait_to_commit) in [(5, 2), (0, 7)] {
+        let mut trio = with_two_new_messages();
+        trio.restart();
+        let call = trio.new_call(ANN, Operation::Change(append(message(10))));
+        trio.submit_and_run(&[&call]);
+        trio.now += wait_to_run * SECOND;
+        trio.settle_until(|trio| trio.active().jobs.values().any(|job| job.has_run));
+        trio.now += wait_to_commit * SECOND;
+        trio.tick_active();
+        let answer = trio.take_answer(&call).unwrap();
+        assert_eq!(
+            answer.err(),
+            (wait_to_run > 0).then_some(Refusal::Advancing)
+        );
+        trio.call(call).unwrap();
+        let usage = trio.ask(ANN, Query::Usage);
+        assert!(matches!(usage, Ok(Answer::Usage { messages: 3, .. })));
+    }
+}
