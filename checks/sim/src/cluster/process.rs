@@ -392,7 +392,10 @@ impl Cluster {
             Action::FetchArchived(id, wanted) => self.fetch_archived(node, id, wanted),
             Action::FetchSetAside(id, wanted) => self.fetch_set_aside(node, id, &wanted),
             Action::AskForConfirmed(epoch) => self.gather_confirmed(node, epoch),
-            Action::Incident(incident) => self.incident(node, *incident),
+            Action::Incident(incident) => {
+                self.incident(node, *incident);
+                self.report_storm(node);
+            }
             Action::Io(id, request) => {
                 process.io_in_flight += 1;
                 self.submit_io(run, Some(id), request);
@@ -447,10 +450,7 @@ impl Cluster {
                 self.process(node).room.is_alarmed = true;
                 Path::KeptLogGivenUp
             }
-            Notice::Fault(_) => {
-                self.report_storm(node);
-                Path::PageFaultFound
-            }
+            Notice::Fault(_) => Path::PageFaultFound,
             Notice::Finding(finding) => {
                 self.note_failure_in(node, finding.file.kind);
                 Path::FileDamageFound

@@ -70,6 +70,24 @@ fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
 }
 
 #[test]
+fn a_storm_on_two_disks_puts_no_active_on_the_node_that_sends_all_patches() {
+    scenario(|cluster, [active, sound, other]| {
+        cluster.set_repair(replicas_only());
+        stop_clients(cluster);
+        let lost = lose_writes(cluster, &[active, other], |it| {
+            deliver_long(it, COLD..COLD + 24)
+        });
+        assert!(lost.len() > 300);
+        // The second disk's damage comes to light later than the first's.
+        cluster.slow_disk(other, PROMPT / 2);
+        cluster.slow_disk(sound, PROMPT / 2);
+        cluster.verify(active);
+        assert_mended_within(cluster, &[active, other], 20 * SECOND);
+        assert_eq!(cluster.count(Path::TakenFromSuspect), 0);
+    });
+}
+
+#[test]
 fn a_waiting_reader_passes_the_queue_of_bad_pages() {
     scenario(|cluster, [active, one, other]| {
         cluster.set_repair(replicas_only());

@@ -237,9 +237,6 @@ impl HostedCopy {
                     }
                     Output::Action(Action::Notice(notice)) => {
                         open.notices.write(self.id, &notice, now);
-                        if let Notice::Fault(_) = notice {
-                            host.report_storm();
-                        }
                         // The record is of what the disk is known to have done.
                         if let Notice::Finding(finding) = notice
                             && finding.damage.proves_a_fault()
@@ -367,7 +364,10 @@ impl HostedCopy {
                 host.gather_confirmed(self.clone(), generation, epoch)
             }
             Action::SampleSpace => host.0.volumes.of(self.id).space_is_due.notify_one(),
-            Action::Incident(incident) => host.0.recorder.incident(incident),
+            Action::Incident(incident) => {
+                host.0.recorder.incident(incident);
+                host.report_storm();
+            }
             Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
         }
     }

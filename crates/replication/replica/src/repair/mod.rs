@@ -215,7 +215,6 @@ impl Repair {
         self.patrol.sweep_around(cx, &fault);
         let is_new_lie = fault.expected.position >= self.blamed_at;
         cx.pacer.fault_found(cx.now, is_new_lie);
-        cx.pacer.disk_gauges().note_bad_page();
         if is_new_lie {
             self.blamed_at = cx.store.end().position;
         }
@@ -238,7 +237,10 @@ impl Repair {
             let (version, peers) = (cx.store.version(page), cx.peers());
             cx.cases.note_version(page, version, &peers);
         }
-        cx.actions.extend(cx.cases.close(page, cx.now));
+        if let Some(incident) = cx.cases.close(page, cx.now) {
+            cx.pacer.note_repaired_page(cx.now);
+            cx.actions.push_back(incident);
+        }
     }
 
     pub fn checked(&mut self, cx: &mut Context, report: &CheckReport) {

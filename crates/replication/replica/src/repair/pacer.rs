@@ -39,6 +39,8 @@ const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
 const LOG_SWEEP_BYTES_A_SECOND: u64 = 64 << 20;
 /// Work that was turned away keeps less urgent work out until it has had a tick to come back.
 pub(super) const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
+/// Damage counts as shared for this long after a peer has failed one of the bad pages too.
+const SHARED_DAMAGE_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RepairSettings {
@@ -119,6 +121,7 @@ struct State {
     own_gauges: Option<Health>,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
+    damage_is_shared_until: Duration,
     lies: Lies,
 }
 
@@ -310,6 +313,18 @@ impl Pacer {
         }
     }
 
+    pub(super) fn note_shared_damage(&self, now: Duration) {
+        self.0.lock().damage_is_shared_until = now + SHARED_DAMAGE_MEMORY;
+    }
+
+    /// Only its repair shows whether a bad page speaks for moving this disk's actives. If a peer has
+    /// the damage too, they would go to the last sound copy, whose link must carry all the patches.
+    pub(super) fn note_repaired_page(&self, now: Duration) {
+        if now >= self.0.lock().damage_is_shared_until {
+            self.disk_gauges().note_bad_page();
+        }
+    }
+
     /// The faults found on this disk so far, in any database.
     pub(crate) fn faults(&self) -> u64 {
         self.0.lock().faults
@@ -403,45 +418,4 @@ impl Drop for Grant {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PEER: Supplier = Supplier::Peer(NodeId(2));
-    const NOW: Duration = Duration::from_secs(1);
-
-    #[test]
-    fn a_copy_that_has_gone_has_no_share_of_the_kept_log() {
-        let (pacer, kept) = (Pacer::default(), SegmentBytes { all: 9, needed: 1 });
-        pacer.note_segment_bytes(DatabaseId(0), kept);
-        pacer.note_segment_bytes(DatabaseId(1), kept);
-        pacer.withdraw(DatabaseId(0));
-        assert_eq!(pacer.segment_bytes(), kept);
-    }
-
-    /// Takes all that work of this urgency can get.
-    fn fill(pacer: &Pacer, urgency: Urgency) -> Vec<Grant> {
-        std::iter::from_fn(|| pacer.grant(PEER, urgency, 4, NOW)).collect()
-    }
-
-    #[test]
-    fn readers_get_pages_while_background_work_fills_the_window() {
-        let pacer = Pacer::default();
-        let _background = fill(&pacer, Urgency::Background);
-        let readers = fill(&pacer, Urgency::Reader);
-        let pages: usize = readers.iter().map(|grant| grant.pages).sum();
-        assert_eq!(pages, READERS_EXTRA_PAGES);
-    }
-
-    #[test]
-    fn readers_starve_neither_another_copys_reader_nor_log_reuse() {
-        let pacer = Pacer::default();
-        for _ in 0..200 {
-            let grant = pacer.grant(PEER, Urgency::Reader, 1, NOW).unwrap();
-            grant.finish(NOW, Duration::ZERO);
-        }
-        let _readers = fill(&pacer, Urgency::Reader);
-        assert!(pacer.grant(PEER, Urgency::LogReuse, 32, NOW).is_none());
-        assert!(pacer.grant(PEER, Urgency::FirstLogReuse, 32, NOW).is_some());
-        assert!(pacer.grant(PEER, Urgency::FirstReader, 32, NOW).is_some());
-    }
-}
+mod tests;

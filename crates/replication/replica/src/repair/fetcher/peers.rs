@@ -27,6 +27,9 @@ impl Fetcher {
                 _ if !cx.store.pending().contains(page.0) => {}
                 Some(Some(image)) => self.offer(cx, page, from, image),
                 Some(None) => {
+                    if !self.is_exhausted(page) {
+                        cx.pacer.note_shared_damage(cx.now);
+                    }
                     cx.cases.refuse(page, from, SourceFailure::Damaged);
                     self.attempts.failed(page, supplier, true);
                 }
