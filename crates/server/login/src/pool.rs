@@ -115,7 +115,7 @@ impl Pool {
 }
 
 fn max_threads(cores: usize, copies: usize) -> usize {
-    (cores / 2).clamp(1, THREADS_WITH_FEW_COPIES.max(copies / COPIES_PER_THREAD))
+    (cores * 3 / 4).clamp(1, THREADS_WITH_FEW_COPIES.max(copies / COPIES_PER_THREAD))
 }
 
 #[cfg(test)]
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn as_many_hashes_run_at_once_as_cores_and_memory_allow() {
-        for (cores, copies, threads) in [(1, 48, 1), (32, 1, 4), (32, 48, 16), (128, 48, 24)] {
+        for (cores, copies, threads) in [(1, 48, 1), (32, 1, 4), (16, 48, 12), (128, 48, 24)] {
             let pool = Pool::new(QUEUE_PER_THREAD, move || max_threads(cores, copies));
             let (together, (done, ended)) = (Arc::new(Barrier::new(threads)), mpsc::channel());
             for _ in 0..3 * threads {

@@ -97,6 +97,7 @@ pub struct Database {
     awaiting_quarantine: BTreeSet<JobId>,
     /// Long changes that were answered `Advancing`, and have not been asked for again.
     unattended: BTreeSet<JobId>,
+    owed_word_of_repair: Vec<JobId>,
     late_changes: LateChanges,
     slots: slots::KnownSlots,
     quarantine: Quarantine,
@@ -126,6 +127,7 @@ impl Database {
             unproven: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
             unattended: BTreeSet::new(),
+            owed_word_of_repair: Vec::new(),
             late_changes: LateChanges::default(),
             slots: Default::default(),
             quarantine: Quarantine::default(),
@@ -241,6 +243,7 @@ impl Database {
             match action {
                 Some(Action::Ready(id)) => self.ready.push_back(id),
                 Some(action) => return Some(Output::Action(action)),
+                None if !self.owed_word_of_repair.is_empty() => self.give_word_of_repairs(),
                 None if self.ready.is_empty() && self.outputs.is_empty() => return None,
                 None => {}
             }

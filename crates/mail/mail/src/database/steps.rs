@@ -268,7 +268,7 @@ impl Database {
                 if self.is_lost(page) {
                     self.turn_away(attempt.id, page);
                 } else if must_tell {
-                    self.finish(attempt.id, Err(Refusal::Repairing));
+                    self.owed_word_of_repair.push(attempt.id);
                 }
                 return false;
             }
@@ -297,6 +297,19 @@ impl Database {
             }
         }
         true
+    }
+
+    /// Call it once the replica is at rest. By then it has asked for their pages as a reader's.
+    pub(super) fn give_word_of_repairs(&mut self) {
+        for id in std::mem::take(&mut self.owed_word_of_repair) {
+            if self
+                .jobs
+                .get(&id)
+                .is_some_and(|it| it.awaited_repair.is_some())
+            {
+                self.finish(id, Err(Refusal::Repairing));
+            }
+        }
     }
 
     /// Tells the database's other parts what the job has done.
