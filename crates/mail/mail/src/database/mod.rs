@@ -97,7 +97,8 @@ pub struct Database {
     awaiting_quarantine: BTreeSet<JobId>,
     /// Long changes that were answered `Advancing`, and have not been asked for again.
     unattended: BTreeSet<JobId>,
-    owed_word_of_repair: Vec<JobId>,
+    /// Jobs that were answered `Repairing`, and until when their pages stay urgent for that.
+    absent_readers: VecDeque<(Duration, JobId)>,
     late_changes: LateChanges,
     slots: slots::KnownSlots,
     quarantine: Quarantine,
@@ -127,7 +128,7 @@ impl Database {
             unproven: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
             unattended: BTreeSet::new(),
-            owed_word_of_repair: Vec::new(),
+            absent_readers: VecDeque::new(),
             late_changes: LateChanges::default(),
             slots: Default::default(),
             quarantine: Quarantine::default(),
@@ -243,7 +244,6 @@ impl Database {
             match action {
                 Some(Action::Ready(id)) => self.ready.push_back(id),
                 Some(action) => return Some(Output::Action(action)),
-                None if !self.owed_word_of_repair.is_empty() => self.give_word_of_repairs(),
                 None if self.ready.is_empty() && self.outputs.is_empty() => return None,
                 None => {}
             }
@@ -311,6 +311,9 @@ impl Database {
             let is_live = |id: &JobId| self.jobs.contains_key(id) || self.upkeep.has_job(*id);
             self.awaiting_commit.retain(|(_, id)| is_live(id));
         }
+        while let Some((_, id)) = self.absent_readers.pop_front_if(|it| now >= it.0) {
+            self.replica.abandon(id);
+        }
         self.refuse_stale_changes(now);
         self.answer_long_waits(now);
         self.answer_those_behind(now);
@@ -340,7 +343,9 @@ impl Database {
             self.awaiting_quarantine.remove(&id);
             let is_attended = !self.unattended.remove(&id);
             self.claims.conclude(id, is_attended && result.is_ok());
-            self.replica.abandon(id);
+            if !matches!(result, Err(Refusal::Repairing)) {
+                self.replica.abandon(id);
+            }
             if is_attended {
                 self.outputs.push_back(Output::Reply(job.ticket, result));
             }

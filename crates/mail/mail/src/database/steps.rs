@@ -18,6 +18,8 @@ use crate::request;
 use crate::{Call, Change, CommitPoint, Operation, Refusal, Step};
 
 const REPAIRING_LEVEL: u64 = 4;
+/// A reader that is told of a repair is back by then.
+const RETRY_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What the steps of one run know about it.
 pub(super) struct Attempt {
@@ -268,7 +270,9 @@ impl Database {
                 if self.is_lost(page) {
                     self.turn_away(attempt.id, page);
                 } else if must_tell {
-                    self.owed_word_of_repair.push(attempt.id);
+                    self.finish(attempt.id, Err(Refusal::Repairing));
+                    self.absent_readers
+                        .push_back((attempt.now + RETRY_TIMEOUT, attempt.id));
                 }
                 return false;
             }
@@ -297,19 +301,6 @@ impl Database {
             }
         }
         true
-    }
-
-    /// Call it once the replica is at rest. By then it has asked for their pages as a reader's.
-    pub(super) fn give_word_of_repairs(&mut self) {
-        for id in std::mem::take(&mut self.owed_word_of_repair) {
-            if self
-                .jobs
-                .get(&id)
-                .is_some_and(|it| it.awaited_repair.is_some())
-            {
-                self.finish(id, Err(Refusal::Repairing));
-            }
-        }
     }
 
     /// Tells the database's other parts what the job has done.
