@@ -3,7 +3,7 @@
 **Problem.** One Argon2 hash takes 19 MiB and about 20 ms. A node's 20,000 clients reconnect together, attackers
 guess, and mail must notice neither.
 
-**Chosen** (and later [shared between nodes](one-hash-for-the-cluster.md))**.** At most four threads hash. A cache says that a password fits a *hash*, and the account is read at every
+**Chosen** (and later [shared between nodes](one-hash-for-the-cluster.md))**.** At most four threads hash ([later more](resuming-tls-sessions.md)). A cache says that a password fits a *hash*, and the account is read at every
 login, so a new password needs no message to other nodes. Each request carries the number of password changes that
 its session knows, which the directory checks where it already checked the account's identity.
 

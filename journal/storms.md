@@ -13,9 +13,7 @@ its own two databases' log included, goes through one 40 MB/s queue with a 250 m
 
 ## Figures
 
-**`capped` no longer meets its limits**: on 509fc70 and ca4d6e9, affected reads had a p99 of 2.3 to 2.6 s, other reads and deliveries of 2.6 to 2.8 s, and
-repair took 55 to 58 s. Reads that wait for a repair now hold their account's turns and the node's passes, and the liar's actives may move to the capped node:
-[repairs-held-up-other-reads.md](bugs/repairs-held-up-other-reads.md). The figures below are older than those rules. `all` still bears them out, and `capped` does not.
+The figures below are older than the rules that once [made `capped` miss its limits](bugs/repairs-held-up-other-reads.md). That entry has later ones.
 
 These are p99s in milliseconds, with the quiet phase's in brackets, on 32 cores and one disk. "Ahead of repair" counts only
 the affected reads that came before background repair could have reached them. Three runs each on an otherwise idle machine:

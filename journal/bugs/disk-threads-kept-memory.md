@@ -28,3 +28,6 @@ And the flush map alone passes the bound from 128 GiB of pages on.
 
 **Tests.** None fails without this fix and passes with it. `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is still expected to fail, as is `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy`.
 With 32 senders it failed only in about its 25th round, and narrowly. It now has 128, which take the node to 84 to 92 MiB in the first round, and up to 106 in the fifth, with up to 25 MB of messages in flight.
+
+**Measured again** on tmpfs: 16 senders level off at 55 MiB over 40 rounds, and 128 at 108. So a sender of 200 KB costs about 0.47 MiB. To stay within 72, a node with one copy could hold some 6 MiB
+of incoming mail, not 128. Three accounts that wait behind long changes would then stop all its large mail, so that was not built.

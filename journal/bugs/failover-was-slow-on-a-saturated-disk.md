@@ -38,3 +38,6 @@ it took 3.6 to 4.9 s, and the test failed: its senders never rest, so each messa
 **Tests.** `the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log`, `a_backlog_has_more_pages_written_at_once`,
 `commits_go_first_where_that_is_allowed_and_work_where_it_is_not`. The test that showed it, and its runner, are unchanged.
 `a_failover_takes_three_seconds_at_most_on_overloaded_disks_too` is expected to fail.
+
+**The floor, from reading the code.** The first mail waits for three log writes in a row: the record that opens the epoch, the ackers' mark after publishing, and its own. That test's disks take 1 s for each.
+To pass it, the mark must share the mail's write, so the active would serve before its opening record is committed. That changes I6 and the model, and saves one write: 0.1 s on the disks that gave 4.5 s. Not built.

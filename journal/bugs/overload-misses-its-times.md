@@ -8,6 +8,25 @@ At five times capacity, accepted work took 1.3 and 3.5 s on separate machines, n
 - Each fall in the rate of answers is taken for a pause, and puts off the verdict of overload for 3 s. Disks that stall for a quarter of each second
   put it off for good, and the model's p99 is then 16 s.
 
-**Not fixed.** Both trade refusals for speed, and this round does no speed work. A verdict that comes sooner would also refuse the crowd behind a real pause.
+**Fix** (`router/admission/window.rs`). Each rule alone mends its test.
+- On a crowded node a greedy account has 8 operations under way while modest ones use the same window, and more if the peer is slow. The model's neighbours then have a p99 of 23 ms, and the active stays busy.
+- A pause lowers the rate of answers, but brings no more clients. So a slump excuses nothing while 1.5 times the best rate of answers arrives. The model's p99 is then 357 ms, at 99% of its capacity.
 
-**Tests.** `a_greedy_account_keeps_its_neighbours_within_25_ms` and `those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits` are expected to fail.
+**On real nodes** neither shows a clear gain. These are single runs on a quiet machine, of `neighbours --seconds 8 --rate 300` and `overload --seconds 10`.
+
+| | ec6ae22c | after |
+|---|---|---|
+| Neighbours' p99 to save, ms: nobody greedy | 14 | 14 |
+| beside listing | 28 | 43 |
+| beside 500 senders | 14 | 22 |
+| beside keywords | 169 | 44 |
+| At five times capacity: good answers, of the capacity | 157% | 162% |
+| deliveries, of those in the closed loop | 89% | 84% |
+| p99 of good answers, ms | 392 | 381 |
+
+**Cost.** More of a flood is told to try again: 204 of the senders' deliveries, against none.
+
+**Left.** Listing and keywords still add over 10 ms. They have too few sessions to crowd a node, so only the active's shares hold them. Below 1.5 times capacity, disks that work in fits still put the verdict off.
+[Very slow disks](slow-disks-ended-sessions.md) were a fault of their own.
+
+**Tests.** `a_greedy_account_keeps_its_neighbours_within_25_ms` and `those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits`.

@@ -1,4 +1,4 @@
-# Reads that wait for a repair hold up other reads (open)
+# Reads that waited for a repair held up other reads
 
 **What broke.** Promise 8, in `candor-bench storm --variant capped`: a p99 of 2.3 s for reads of lost mail, and of 2.8 s for other reads and deliveries, with 335 "try again" and 8 new epochs.
 [storms.md](../storms.md) once had 0.5 s, 6 ms and 14 ms. 509fc70 has it too.
@@ -26,7 +26,26 @@ So the first two delay other reads. The third was seen in one run, the only one 
 
 **Wrong guess.** That the move was the whole cause. Other reads wait for seconds without it.
 
-**Why it is open.** The turns and passes are what keeps a node within its memory and a greedy account from its neighbours. To give them back safely, the active must tell the client's node that a read
-waits for a repair, and have it ask again later. That changes the link's protocol and each read's path. The move is right with one liar, and the second is not known yet when it begins. No mail is at risk.
+**Fix,** one for each cause.
 
-**Test.** `reads_that_wait_for_a_repair_hold_up_no_other_read_of_their_account` shows the first rule, and is marked as expected to fail. Only the benchmark shows the other two.
+1. A read that has taken 15 ms leaves its turn to its account's next, whatever it waits for. An account has 64 such reads at most, and a node 1,024. They still make later replies small.
+2. From level 4 the active answers `Repairing` to a session's read that needs a bad page. The reader's node takes that account's passes out of its window, and asks again. The page stays urgent meanwhile.
+3. A bad page counts towards a storm only once it is repaired, and not if a peer has failed one in the last 10 s. So with two liars neither becomes a suspect.
+
+These are p99s in milliseconds for seeds 1 and 2. The four runs shared one otherwise idle machine, on tmpfs.
+
+| | affected reads | other reads | deliveries | new epochs | repaired in |
+|---|---|---|---|---|---|
+| ec6ae22c | 311, 502 | 275, 310 | 243, 197 | 6, 6 | over 60 s |
+| all three | 197, 321 | 50.4, 42 | 42, 39 | 0, 2 | 35, 33 s |
+
+The first two without the third ran only on an overloaded machine. The actives moved in both runs, and other reads had 256 and 4,011. They were not measured apart.
+
+**Wrong guesses.** That a job which is answered `Repairing` can be dropped. Its page then became background work until the reader was back, and a slow rebuild from the log went first.
+
+**Cost.** A round trip for each read that meets a bad page. A lone liar is suspected after 250 repairs, not 250 finds. One whose pages cannot be repaired is never suspected for a storm.
+
+**Left.** In the first half second other reads still had a p99 of 353 and 434 ms. Probably they need lost index pages, which share the capped link with the burst. The limit of 50 ms was missed once, by 0.4.
+
+**Tests.** `reads_that_wait_for_a_repair_hold_up_no_other_read_of_their_account`, `queries_that_wait_for_repairs_take_no_room_and_narrow_no_window`,
+`a_read_of_a_damaged_page_is_told_so_from_level_4_and_its_retry_waits_for_the_repair`, `a_storm_on_two_disks_puts_no_active_on_the_node_that_sends_all_patches`.
