@@ -35,3 +35,6 @@ it doubles each write, and restoring it has no bound.
 **Two later mends.**
 - Rebuilding the schedule passed over a quarantined mailbox for good, so its redirects were never tried. Waiting for it would hold up all others, so its address is noted, and it is looked through once the quarantine ends.
 - A try that was put off withdrew the note, though a second try had begun meanwhile. If the relay took that one without an answer, the third went unmarked. A note that was begun twice now stays in doubt.
+
+**In quarantine.** A quarantined mailbox refused every change, so its queued redirects waited with it. Now the steps of sending one pass, since they touch no folder.
+A step that meets the lost page fails, and is tried again. The notice of a redirect that is given up still waits, since it goes to INBOX.

@@ -13,8 +13,8 @@ use crate::job::Result;
 use crate::message::stored;
 use crate::schema::{Entry, Queued, keys, records};
 use crate::{
-    Address, DueRedirect, Flags, INBOX, MAX_OUTBOX_BYTES, MAX_OUTBOX_REDIRECTS, ModSeq, NewMessage,
-    OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Redirect, Refusal, SendingId,
+    Address, Change, DueRedirect, Flags, INBOX, MAX_OUTBOX_BYTES, MAX_OUTBOX_REDIRECTS, ModSeq,
+    NewMessage, OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Redirect, Refusal, SendingId,
 };
 
 /// Between these, a redirect waits half as long again as it has waited so far.
@@ -172,6 +172,22 @@ impl Mailbox<'_> {
         self.save(pages)?;
         self.unqueue(pages, queued.redirect.id)
     }
+}
+
+/// Whether the change is only a step in sending a queued redirect. Those touch no folder.
+pub(crate) fn sends_queued(
+    pages: &mut dyn ReadPages,
+    account: &Address,
+    change: &Change,
+) -> Result<bool> {
+    Ok(match change {
+        Change::EditOutbox { step, .. } => !matches!(step, OutboxStep::Return { .. }),
+        &Change::NoteSending { id, .. } => match Mailbox::find(pages, account)? {
+            Some(mailbox) => mailbox.queued(pages, id)?.is_some(),
+            None => false,
+        },
+        _ => false,
+    })
 }
 
 /// `mailbox` is absent if the account is gone.

@@ -188,7 +188,7 @@ pub(crate) fn query(
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
 /// begun: call again, and get `Unfinished`, or in the end its answer. A quarantined mailbox only
-/// repeats answers, and lets its access be changed.
+/// repeats answers, lets its access be changed, and sends its redirects.
 pub(crate) fn change(
     pages: &mut dyn WritePages,
     call: &Call,
@@ -216,7 +216,8 @@ pub(crate) fn change(
         // New accounts have nothing to do with the address that brought them here.
         None if is_quarantined
             && !change.controls_access()
-            && !matches!(change, Change::CreateAccounts(_)) =>
+            && !matches!(change, Change::CreateAccounts(_))
+            && !outbox::sends_queued(pages, &call.request.account, change)? =>
         {
             return Err(Refusal::Unavailable.into());
         }

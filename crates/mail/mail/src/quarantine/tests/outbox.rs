@@ -92,3 +92,44 @@ fn a_mailbox_that_is_quarantined_while_the_schedule_is_made_anew_joins_it_later(
     assert_eq!(Vec::from_iter(due.iter().map(|it| it.id)), [redirect(2).id]);
     assert_eq!(trio.active().next_redirect_unix_seconds(), Some(1005));
 }
+
+#[test]
+fn a_quarantined_mailbox_sends_the_redirects_that_it_can_read_and_nothing_new() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
+    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
+    trio.restart();
+    trio.lose(&[trio.body_page(b'q')]);
+    trio.scrub_until_named(1);
+    let (id, unix_seconds) = (redirect(2).id, 2000);
+    let note = |id, step| Change::NoteSending { id, step };
+    let edit = |step| Change::EditOutbox { id, step };
+    let begin = SendingStep::Begin {
+        cause: [0; 16],
+        unix_seconds,
+        kept_seconds: 60,
+    };
+    assert_eq!(
+        trio.change(ANN, note(redirect(3).id, begin)),
+        Err(Refusal::Unavailable)
+    );
+    assert!(
+        trio.ask(ANN, Query::OutboxContent { id, offset: 0 })
+            .is_ok()
+    );
+    for change in [
+        edit(OutboxStep::Postpone {
+            due: 1005,
+            unix_seconds,
+        }),
+        note(id, begin),
+        note(id, SendingStep::Finish),
+        edit(OutboxStep::Remove),
+    ] {
+        trio.change(ANN, change).unwrap();
+    }
+    trio.run_for(10 * SECOND);
+    let due = trio.ask(ANN, due_by(u64::MAX));
+    assert!(matches!(due, Ok(Answer::DueRedirects(it)) if it.len() == 1 && it[0].id != id));
+    assert_eq!(trio.quarantined(), [ANN]);
+}
