@@ -61,6 +61,6 @@ Addresses are hashed, so databases with equal slots have about equal bytes, and 
 
 ## Costs
 
-- In a cluster that has grown, a forced database waits for all others. A list of each database's partners in etcd would narrow that, and would give etcd authority over slots.
+- In a cluster that has grown, a forced database waits for all others. A list of each database's partners in etcd would narrow that, and would give etcd authority over slots. [A fixed plan](partners.md) later did so without that.
 - Every answer with a UIDVALIDITY now looks the account's listing up, also in the first timeline.
 - A mover holds a key and 16 bytes for each row of the accounts that it is moving. After its death, the unfinished handovers start again.

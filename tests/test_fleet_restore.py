@@ -59,6 +59,18 @@ class Grown(RestoreCase):
         self.assertEqual(self.all_mail(self.fleet), self.saved)
         self.assertEqual([self.fleet.database_of(user) for user in self.users()], self.homes)
 
+    def test_a_database_waits_only_for_those_that_it_shares_slots_with(self):
+        self.bucket.refused = {"/db0/"}
+        self.start_nodes(self.fleet.nodes)
+        self.await_online({1, 3})
+        self.assertLessEqual({1, 3}, set(self.homes))
+        for user, home, saved in zip(self.users(), self.homes, self.saved, strict=True):
+            if home in (1, 3):
+                self.assertEqual(self.mailbox(user, self.fleet), saved)
+        self.bucket.refused = set()
+        self.await_online({0, 1, 2, 3})
+        self.assertEqual(self.all_mail(self.fleet), self.saved)
+
 
 class FleetRestore(RestoreCase):
     def test_it_serves_what_is_whole_and_goes_on_through_slowdown_and_kills(self):

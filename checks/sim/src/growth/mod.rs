@@ -16,7 +16,7 @@ use std::task::{Context, Poll, Waker};
 
 use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::*;
-use candor_mover::{Databases, Mover};
+use candor_mover::{Databases, Mover, SlotPlan};
 use candor_store::Epoch;
 use futures_util::future::{join, join_all, join3, select};
 use rand::SeedableRng;
@@ -60,6 +60,9 @@ struct Run {
 
 fn run(seed: u64) -> Counts {
     let world = World::new(Random::seed_from_u64(seed));
+    // The other clusters grew before there were plans.
+    world.state().slot_plan =
+        (!seed.is_multiple_of(4)).then(|| SlotPlan(vec![vec![SlotRange::ALL]]));
     let run = Run {
         stride: [Stride::USUAL, Stride::SHORTEST][world.draw(2) as usize],
         world,
@@ -136,8 +139,8 @@ impl Run {
         }
         self.set_back();
         match ends_early {
-            true => race(self.repair(), growing).await,
-            false => self.repair().await,
+            true => race(self.settle_each(), growing).await,
+            false => self.settle_each().await,
         }
         self.counts.borrow_mut().set_back_while_moving += u64::from(ends_early);
         self.check_owners().await;
@@ -236,6 +239,9 @@ impl Run {
                     self.has_grown.set();
                 }
             }
+            if let (added, Some(plan)) = (DatabaseId(world.count()), &mut world.state().slot_plan) {
+                plan.share_out(added, databases);
+            }
             world.state().databases = databases;
             for _ in 0..world.draw(3) {
                 race(mover.even_out(), world.pause_up_to(1500)).await;
@@ -249,7 +255,7 @@ impl Run {
             return std::future::pending().await;
         }
         self.has_cleared_up.set(true);
-        while mover.clear_up().await.is_err() {}
+        while mover.clear_up(None).await.is_err() {}
     }
 
     async fn be_a_rival(&self) {
@@ -315,6 +321,32 @@ impl Run {
                 group::begin_timeline(group::config(id), &disk, timeline.expect("there are more"));
             }
             self.start(id, &disk, 0);
+        }
+    }
+
+    /// As the nodes do, each at a time of its own. No slot may have two owners then.
+    async fn settle_each(&self) {
+        let mover = Mover(&self.world);
+        let settle = async |id| {
+            while !mover.report(id).await.is_ok_and(|it| it.is_settled) {
+                self.world.pause_up_to(1000).await;
+                _ = mover.settle(id).await;
+            }
+        };
+        join_all(self.ids().map(settle)).await;
+        let Ok(reports) = mover.reports().await else {
+            return;
+        };
+        for slot in (0..USERS).map(|it| address(it).slot()) {
+            let serves = |it: &SlotReport| it.table.iter().any(|it| it.find(slot).1.is_own());
+            // The reports are not of one moment, so the first owner is asked again.
+            let mut owners = self.ids().zip(&reports).filter(|it| serves(it.1));
+            if let (Some((first, _)), Some(_)) = (owners.next(), owners.next()) {
+                assert!(
+                    !mover.report(first).await.is_ok_and(|it| serves(&it)),
+                    "a slot has two owners"
+                );
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, AttemptId, Call, Clock, Refusal, Request, SlotRange, Ticket};
-use candor_mover::Databases;
+use candor_mover::{Databases, SlotPlan};
 use candor_replica::{Input, NodeId, PATROL, TICK};
 use candor_router::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
 use candor_store::Epoch;
@@ -33,6 +33,7 @@ pub(super) struct State {
     pub groups: BTreeMap<DatabaseId, (Group, Route)>,
     /// The calls that a database has sent on to another.
     pub forwarded: u64,
+    pub slot_plan: Option<SlotPlan>,
     pub forcing_floor: Epoch,
     calls: BTreeMap<u64, OpenCall>,
     results: BTreeMap<u64, Result<Answer, Refusal>>,
@@ -162,6 +163,7 @@ impl World {
             databases: 1,
             groups: BTreeMap::new(),
             forwarded: 0,
+            slot_plan: None,
             forcing_floor: Epoch(0),
             calls: BTreeMap::new(),
             results: BTreeMap::new(),
@@ -215,6 +217,10 @@ impl Databases for &World {
 
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
         (database.0 == 0).then_some(SlotRange::ALL)
+    }
+
+    fn slot_plan(&self) -> Option<SlotPlan> {
+        self.state().slot_plan.clone()
     }
 
     async fn call(&self, database: DatabaseId, request: Request) -> Result<Answer, Refusal> {

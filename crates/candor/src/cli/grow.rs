@@ -38,8 +38,25 @@ impl Arguments {
                 }
                 anyhow::Ok(growth)
             };
-            match look.await.map(|it| (describe(&it), it.databases)) {
-                Ok((None, databases)) => {
+            match look.await.map(|it| (describe(&it), it)) {
+                Ok((
+                    _,
+                    Growth {
+                        awaits_quarantine: true,
+                        slots_to_move: Some(left),
+                        problem: Some(why),
+                        databases,
+                        ..
+                    },
+                )) => {
+                    say(format_args!(
+                        "The cluster has {databases} databases. All but {} have moved: {why}. \
+                         A slot follows by itself when its quarantines end.",
+                        count(left.into(), "slot")
+                    ));
+                    return Ok(());
+                }
+                Ok((None, Growth { databases, .. })) => {
                     let databases = count(databases.into(), "database");
                     say(format_args!(
                         "The cluster has {databases}, each with its share of the slots."

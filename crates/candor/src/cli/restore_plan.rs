@@ -71,7 +71,7 @@ pub fn save(plan: &RestorePlan, folder: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", file.display()))?;
     let what = match plan.added_databases.is_empty() {
         true => "it is",
-        false => "all are",
+        false => "it and those that it shares slots with are",
     };
     say(format_args!(
         "Before a node's first start, copy {} into its data_dir.\n\

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use candor_admin_api::growth::archived::slot_table;
+use candor_admin_api::growth::plans;
 use candor_archive::{ArchiveError, History, UnixMs};
 use candor_cluster::{AddedDatabase, FirstRacks, Layout, Membership};
 use candor_disk::DatabaseId;
@@ -33,6 +34,7 @@ pub async fn plan(
         count,
         tables,
         empty,
+        level,
     } = Tables::read(history, layout, at, accepts_loss).await?;
     let states = tables.values().flat_map(|it| it.within(SlotRange::ALL));
     let not_kept = states.filter(|it| !it.1.is_kept());
@@ -52,9 +54,21 @@ pub async fn plan(
     let added = (layout.databases..count).map(|id| AddedDatabase {
         copies: (as_if_made_so.copies(DatabaseId(id)).try_into()).expect("there are three"),
         is_restored: true,
+        slots: None,
     });
+    let mut added_databases = Vec::from_iter(added);
+    // Without a plan every database waits for all, which is right whatever the tables turn out to be.
+    if level >= plans::LEVEL_OF_PLANS
+        && !accepts_loss
+        && let Some(mut plan) = plans::from_tables(layout, count, &tables)
+    {
+        let was_growing = plan.share_out(DatabaseId(layout.databases), count);
+        if !(was_growing && history.bounds().has_log_in_doubt()) {
+            plans::store(plan, &mut added_databases);
+        }
+    }
     let members = Membership {
-        added_databases: added.collect(),
+        added_databases,
         ..Membership::default()
     };
     layout.added.learn(&members.added_databases);
@@ -65,6 +79,7 @@ pub async fn plan(
 #[derive(Default)]
 struct Tables {
     count: u32,
+    level: u64,
     tables: BTreeMap<DatabaseId, SlotTable>,
     empty: BTreeSet<DatabaseId>,
 }
@@ -125,7 +140,11 @@ impl Tables {
                 self.empty.insert(database);
                 None
             }
-            snapshot => slot_table(snapshot?).await?,
+            snapshot => {
+                let (table, level) = slot_table(snapshot?).await?;
+                self.level = level.max(self.level);
+                table
+            }
         };
         let runs = table.iter().flat_map(|it| &it.runs);
         let owners = runs.filter_map(|it| Some(it.1.handover?.owner));
@@ -157,7 +176,7 @@ async fn has_tables(history: &History, layout: &Layout, at: UnixMs) -> bool {
         if let Ok(snapshot) = history.snapshot(database, identity, at).await
             && let Ok(table) = slot_table(snapshot).await
         {
-            return table.is_some();
+            return table.0.is_some();
         }
     }
     false

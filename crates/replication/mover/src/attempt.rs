@@ -8,18 +8,18 @@
 //! | 4 | `Release` | |
 //! | 5 | | `Open` |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use candor_mail::{AttemptId, Export, Exported, Handover, HandoverStep, Import};
+use candor_mail::{Answer, AttemptId, Export, Exported, Handover, HandoverStep, Import, Query};
 use candor_mail::{MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, SlotRange, SlotReport};
 use futures_util::future::{Either, select};
 
 use crate::copying::{Accounts, Copier};
 use crate::mover::{Party, Result, Urgency};
 use crate::repair::Recovery;
-use crate::{Databases, MoveError, Mover, SlotMove};
+use crate::{Databases, MoveError, Mover, SlotMove, worse};
 
 /// They are all closed together. A slot that has more moves by itself.
 const ACCOUNTS_PER_HANDOVER: usize = 64;
@@ -33,8 +33,8 @@ const MAX_CLOSURES: usize = 3;
 const PASSES_WHILE_OPEN: usize = 2;
 
 impl<D: Databases> Mover<D> {
-    /// `reports` are those from which the move was planned. It goes in parts, and one that fails,
-    /// for a mailbox in quarantine, say, holds up no other.
+    /// `reports` are those from which the move was planned. It goes in parts, and one that fails
+    /// holds up no other. The slot of a mailbox in quarantine stays, since only here can its page be repaired.
     pub async fn move_slots(&self, wanted: SlotMove, reports: &[SlotReport]) -> Result<()> {
         let (source, target) = (
             Party::of(wanted.from, reports),
@@ -51,15 +51,24 @@ impl<D: Databases> Mover<D> {
             let raised = self.0.raise_forcings_above(source.timeline).await;
             raised.map_err(MoveError::NoCoordinator)?;
         }
-        let mut counts = BTreeMap::<u16, usize>::new();
+        let (mut counts, mut staying, mut outcome) =
+            (BTreeMap::<u16, usize>::new(), BTreeSet::new(), Ok(()));
         for address in self
             .addresses(source.id, Urgency::Background, &[wanted.slots])
             .await?
         {
             *counts.entry(address.slot().0).or_default() += 1;
+            if self
+                .ask_account(source.id, &address, Query::Quarantined)
+                .await
+                == Ok(Answer::Quarantined(true))
+            {
+                staying.insert(address.slot().0);
+                outcome = Err(MoveError::Quarantined(source.id, address));
+            }
         }
-        let mut outcome = Ok(());
-        for slots in divide(wanted.slots, &counts) {
+        let movable = without(wanted.slots, &staying).into_iter();
+        for slots in Vec::from_iter(movable.flat_map(|it| divide(it, &counts))) {
             let copier = Copier::new(self, source.id, target, slots);
             self.end_inflow(target).await?;
             let moved = self.hand_over(&copier, source, wanted.number).await;
@@ -69,10 +78,10 @@ impl<D: Databases> Mover<D> {
                 self.end_inflow(target).await?;
                 // A rival has ended the inflow in the moment of its release. Mail waits for this.
                 if !self.owns(source, slots).await? && !self.owns(target, slots).await? {
-                    self.repair().await?;
+                    self.repair_for(Some(target.id)).await?;
                 }
             }
-            outcome = outcome.and(moved);
+            outcome = worse(outcome, moved);
         }
         outcome
     }
@@ -281,10 +290,24 @@ fn agree(one: &SlotReport, other: &SlotReport, slots: SlotRange, in_holding: boo
     one == other
 }
 
+fn without(slots: SlotRange, gaps: &BTreeSet<u16>) -> Vec<SlotRange> {
+    let firsts = [Some(slots.first)]
+        .into_iter()
+        .chain(gaps.iter().map(|it| it.checked_add(1)));
+    let lasts = (gaps.iter().map(|it| it.checked_sub(1))).chain([Some(slots.last)]);
+    let parts = firsts.zip(lasts).filter_map(|(first, last)| {
+        Some(SlotRange {
+            first: first?,
+            last: last?,
+        })
+    });
+    parts.filter(|it| it.count() > 0).collect()
+}
+
 /// `counts` has the accounts of each slot that has any.
 fn divide(slots: SlotRange, counts: &BTreeMap<u16, usize>) -> Vec<SlotRange> {
     let (mut parts, mut rest, mut accounts) = (Vec::new(), slots, 0);
-    for (&slot, &count) in counts {
+    for (&slot, &count) in counts.range(slots.first..=slots.last) {
         if accounts > 0 && accounts + count > ACCOUNTS_PER_HANDOVER {
             let last = slot - 1;
             parts.push(SlotRange { last, ..rest });

@@ -9,7 +9,7 @@ use candor_disk::DatabaseId;
 use candor_mail::{
     AccountHead, Address, AttemptId, Export, Exported, Handover, HandoverStep, Import,
 };
-use candor_mail::{MAX_COPIED_ROWS, Operation, Query, Request, RowVersion, SlotRange, UsedIds};
+use candor_mail::{MAX_COPIED_ROWS, Query, RowVersion, SlotRange, UsedIds};
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
@@ -194,12 +194,9 @@ impl<'m, D: Databases> Copier<'m, D> {
     }
 
     pub async fn finish_long_change(&self, address: &Address) {
-        let request = Request {
-            account: address.clone(),
-            incarnation: None,
-            operation: Operation::Query(Query::Usage),
-            watch: None,
-        };
-        _ = self.mover.0.call(self.source, request).await;
+        _ = self
+            .mover
+            .ask_account(self.source, address, Query::Usage)
+            .await;
     }
 }

@@ -14,12 +14,16 @@ pub struct SlotMove {
 
 /// No slot moves needlessly, and no database both gives and takes. Addresses are hashed, so even
 /// slots are even bytes too.
-pub fn moves_to_even(tables: &[&SlotTable]) -> Vec<SlotMove> {
+pub(crate) fn moves_to_even(tables: &[&SlotTable]) -> Vec<SlotMove> {
     let own = |table: &SlotTable| {
         let own = table.within(SlotRange::ALL).filter(|it| it.1.is_own());
         Vec::from_iter(own.map(|(slots, state)| (slots, state.held.unwrap_or(0))))
     };
-    let owned = Vec::from_iter(tables.iter().map(|it| own(it)));
+    even_out(tables.iter().map(|it| own(it)).collect())
+}
+
+/// `owned` has each database's slots, with the numbers of their handovers.
+pub(crate) fn even_out(owned: Vec<Vec<(SlotRange, u64)>>) -> Vec<SlotMove> {
     let counts = Vec::from_iter(
         owned
             .iter()

@@ -9,22 +9,27 @@ mod attempt;
 mod copying;
 mod evening;
 mod mover;
+mod plan;
 pub mod repair;
 
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
+use candor_mail::{Address, Answer, AttemptId, Refusal, Request, SlotRange};
 use candor_store::Epoch;
 
-pub use evening::{SlotMove, moves_to_even};
+pub use evening::SlotMove;
 pub use mover::Mover;
+pub use plan::{Scope, SlotPlan};
 
 pub trait Databases: Sync {
     fn count(&self) -> u32;
 
     /// The slots that the cluster's layout gives it. A database that was added has none.
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange>;
+
+    /// Absent if some database was added without one. Any database may then have any slot.
+    fn slot_plan(&self) -> Option<SlotPlan>;
 
     /// A change runs once at most, and across failovers.
     fn call(
@@ -60,8 +65,18 @@ pub enum MoveError {
     LongChange(DatabaseId),
     #[error("database {0} is not complete on its three copies and in any archive: {1}")]
     NotSecure(DatabaseId, String),
+    #[error("the mailbox {1} of database {0} is in quarantine")]
+    Quarantined(DatabaseId, Address),
     #[error("the coordinator takes no writes: {0}")]
     NoCoordinator(String),
     #[error("the databases' slots keep changing")]
     Restless,
+}
+
+/// A quarantine is reported only if nothing else went wrong.
+fn worse(one: Result<(), MoveError>, other: Result<(), MoveError>) -> Result<(), MoveError> {
+    match one {
+        Err(MoveError::Quarantined(..)) => other.and(one),
+        _ => one.and(other),
+    }
 }

@@ -12,8 +12,9 @@ use candor_store::Epoch;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
+use crate::evening::moves_to_even;
 use crate::repair::{self, Diagnosis, Repair};
-use crate::{Databases, MoveError, SlotMove, moves_to_even};
+use crate::{Databases, MoveError, Scope, SlotMove, worse};
 
 pub(crate) type Result<T> = std::result::Result<T, MoveError>;
 
@@ -73,16 +74,40 @@ impl<D: Databases> Mover<D> {
 
     /// Of every database, by its number.
     pub async fn reports(&self) -> Result<Vec<SlotReport>> {
-        let (ids, mut reports) = (
-            Vec::from_iter((0..self.0.count()).map(DatabaseId)),
-            Vec::new(),
-        );
-        for some in ids.chunks(REPORTS_AT_ONCE) {
-            for report in join_all(some.iter().map(|&it| self.report(it))).await {
-                reports.push(report?);
+        self.reports_within(&self.whole()).await
+    }
+
+    /// The same. The other databases are not asked, and show no slot.
+    async fn reports_within(&self, scope: &Scope) -> Result<Vec<SlotReport>> {
+        let blank = SlotTable {
+            settled_in: Some(Epoch(0)),
+            ..SlotTable::default()
+        };
+        let count = scope.databases.last().map_or(0, |it| it.0 as usize + 1);
+        let mut reports = vec![SlotReport::new(Some(blank), Epoch(0), 0); count];
+        for some in scope.databases.chunks(REPORTS_AT_ONCE) {
+            for (id, report) in some
+                .iter()
+                .zip(join_all(some.iter().map(|&it| self.report(it))).await)
+            {
+                reports[id.0 as usize] = report?;
             }
         }
         Ok(reports)
+    }
+
+    fn whole(&self) -> Scope {
+        Scope::whole(self.0.count())
+    }
+
+    /// Taken anew for each reading, since databases may be added.
+    fn scope_of(&self, database: Option<DatabaseId>) -> Scope {
+        (database.and_then(|id| Some(self.0.slot_plan()?.scope_of(id))))
+            .unwrap_or_else(|| self.whole())
+    }
+
+    pub fn moves_left(&self, tables: &[&SlotTable]) -> Vec<SlotMove> {
+        (self.0.slot_plan()).map_or_else(|| moves_to_even(tables), |it| it.moves(tables))
     }
 
     /// Gives each database its first table, settled. Only for a cluster that had never grown at some
@@ -102,10 +127,41 @@ impl<D: Databases> Mover<D> {
 
     /// Afterwards each slot has one owner, and every database is settled. All of them must answer.
     pub async fn repair(&self) -> Result<Vec<SlotReport>> {
+        self.repair_for(None).await
+    }
+
+    /// The same for one database and its slots. Only its partners must answer.
+    ///
+    /// Two repairs of one slot would cancel each other's copying. So this does nothing, and returns
+    /// false, while a lower partner can be settled.
+    pub async fn settle(&self, database: DatabaseId) -> Result<bool> {
+        let scope = self.scope_of(Some(database));
+        let reports = self.reports_within(&scope).await?;
+        for &lower in scope.databases.iter().take_while(|&&it| it < database) {
+            if !reports[lower.0 as usize].is_settled
+                && (scope.settles(lower)
+                    || self
+                        .reports_within(&self.scope_of(Some(lower)))
+                        .await
+                        .is_ok())
+            {
+                return Ok(false);
+            }
+        }
+        self.repair_for(Some(database)).await.map(|_| true)
+    }
+
+    pub async fn are_partners_settled(&self, database: DatabaseId) -> Result<bool> {
+        let reports = self.reports_within(&self.scope_of(Some(database))).await?;
+        Ok(reports.iter().all(|it| it.is_settled))
+    }
+
+    pub(crate) async fn repair_for(&self, database: Option<DatabaseId>) -> Result<Vec<SlotReport>> {
         let mut earlier = Diagnosis::default();
         for _ in 0..MAX_REPAIR_ROUNDS {
-            let reports = self.reports().await?;
-            let (diagnosis, mut outcome) = (Diagnosis::new(&reports), Ok(()));
+            let scope = self.scope_of(database);
+            let reports = self.reports_within(&scope).await?;
+            let (diagnosis, mut outcome) = (Diagnosis::within(&scope, &reports), Ok(()));
             if diagnosis.is_sound() {
                 return Ok(reports);
             }
@@ -160,7 +216,7 @@ impl<D: Databases> Mover<D> {
     /// Gives every database as many slots as any other. A move that fails holds up no other.
     pub async fn even_out(&self) -> Result<()> {
         let reports = &self.repair().await?;
-        let mut waiting = moves_to_even(&tables(reports));
+        let mut waiting = self.moves_left(&tables(reports));
         let (mut running, mut busy, mut outcome) =
             (FuturesUnordered::new(), BTreeSet::new(), Ok(()));
         loop {
@@ -178,19 +234,25 @@ impl<D: Databases> Mover<D> {
                 return outcome;
             };
             busy.retain(|it| ![from, to].contains(it));
-            outcome = outcome.and(moved);
+            outcome = worse(outcome, moved);
         }
     }
 
     /// Deletes the accounts that have left their sources, once they are secure at their targets,
-    /// and whatever attempts have left behind.
-    pub async fn clear_up(&self) -> Result<()> {
-        let (reports, mut outcome) = (self.repair().await?, Ok(()));
+    /// and whatever attempts have left behind. It does so in one database, or in all.
+    pub async fn clear_up(&self, only: Option<DatabaseId>) -> Result<()> {
+        let (reports, mut outcome) = (self.repair_for(only).await?, Ok(()));
+        let mut scope = self.scope_of(only);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         for (slots, states) in repair::compare(&tables(&reports)) {
-            let own = states.iter().find(|it| it.1.is_own());
+            let own = states
+                .iter()
+                .find(|it| it.1.is_own() && reports[it.0.0 as usize].is_settled);
             if let Some((owner, number)) = own.and_then(|it| Some((it.0, it.1.held?))) {
-                for &(id, _) in states.iter().filter(|it| it.1.is_kept()) {
+                for &(id, _) in states
+                    .iter()
+                    .filter(|it| it.1.is_kept() && scope.settles(it.0))
+                {
                     let forget = (Party::of(id, &reports), SlotOrder::Forget(slots, number));
                     by_owner.entry(owner).or_default().push(forget);
                 }
@@ -206,9 +268,9 @@ impl<D: Databases> Mover<D> {
             );
             outcome = done.await.into_iter().fold(outcome, Result::and);
         }
-        let reports = self.reports().await?;
-        for some in Vec::from_iter((0..reports.len() as u32).map(DatabaseId)).chunks(MOVES_AT_ONCE)
-        {
+        scope.databases = scope.only.map_or(scope.databases, |it| vec![it]);
+        let reports = self.reports_within(&scope).await?;
+        for some in scope.databases.chunks(MOVES_AT_ONCE) {
             let done = join_all(some.iter().map(|&it| self.purge(it, &reports))).await;
             outcome = done.into_iter().fold(outcome, Result::and);
         }
@@ -301,6 +363,21 @@ impl<D: Databases> Mover<D> {
     ) -> Result<()> {
         let change = Operation::Change(Change::Handover(party.timeline, step));
         self.ask(party.id, urgency, change).await.map(drop)
+    }
+
+    pub(crate) async fn ask_account(
+        &self,
+        database: DatabaseId,
+        account: &Address,
+        query: Query,
+    ) -> std::result::Result<Answer, Refusal> {
+        let request = Request {
+            account: account.clone(),
+            incarnation: None,
+            operation: Operation::Query(query),
+            watch: None,
+        };
+        self.0.call(database, request).await
     }
 
     async fn ask(

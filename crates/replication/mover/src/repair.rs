@@ -1,4 +1,4 @@
-//! What must be done for each slot to have exactly one owner, from the tables of all databases.
+//! What must be done for each slot to have exactly one owner, from the tables of all databases that may know it.
 //!
 //! The first row that applies anywhere is carried out, and then the tables are read again.
 //!
@@ -16,6 +16,8 @@ use std::collections::BTreeSet;
 use candor_disk::DatabaseId;
 use candor_mail::{Handover, Inflow, Slot, SlotOrder, SlotRange, SlotReport, SlotState, SlotTable};
 use candor_store::Epoch;
+
+use crate::Scope;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Repair {
@@ -46,9 +48,13 @@ pub struct Diagnosis {
 impl Diagnosis {
     /// `reports` are by the database's number.
     pub fn new(reports: &[SlotReport]) -> Self {
+        Self::within(&Scope::whole(reports.len() as u32), reports)
+    }
+
+    pub fn within(scope: &Scope, reports: &[SlotReport]) -> Self {
         Self {
             timelines: reports.iter().map(|it| it.timeline).collect(),
-            repairs: plan(reports),
+            repairs: plan(scope, reports),
         }
     }
 
@@ -65,7 +71,7 @@ impl Diagnosis {
     }
 }
 
-fn plan(reports: &[SlotReport]) -> Vec<Repair> {
+fn plan(scope: &Scope, reports: &[SlotReport]) -> Vec<Repair> {
     let all = || (0..).map(DatabaseId).zip(reports);
     let Some(tables) = Option::<Vec<_>>::from_iter(reports.iter().map(|it| it.table.as_ref()))
     else {
@@ -75,7 +81,9 @@ fn plan(reports: &[SlotReport]) -> Vec<Repair> {
     let (mut lessons, mut recoveries) = (Vec::new(), Vec::new());
     let was_set_back =
         |id: DatabaseId| tables[id.0 as usize].settled_in != Some(reports[id.0 as usize].timeline);
-    for (slots, states) in compare(&tables) {
+    let parts = compare(&tables)
+        .flat_map(|(slots, states)| scope.parts_of(slots).map(move |it| (it, states.clone())));
+    for (slots, states) in parts {
         let Some((witness, handover)) = latest(&states, was_set_back) else {
             continue;
         };
@@ -109,12 +117,13 @@ fn plan(reports: &[SlotReport]) -> Vec<Repair> {
             }));
         }
     }
-    let unsettled = all().filter(|(_, it)| !it.is_settled);
+    let unsettled = all().filter(|(id, it)| !it.is_settled && scope.settles(*id));
     let settlings = Vec::from_iter(unsettled.map(|(id, _)| Repair::Settle(id)));
     let (mut openings, mut cancels) = (Vec::new(), Vec::new());
     for (id, inflow) in (0..)
         .zip(&tables)
         .filter_map(|(id, it)| Some((DatabaseId(id), it.inflow?)))
+        .filter(|(_, it)| scope.parts_of(it.slots).next().is_some())
     {
         match (reports.get(inflow.from.0 as usize)).and_then(|source| opening(inflow, source)) {
             Some(order) => openings.push(Repair::Order(id, order)),

@@ -8,13 +8,16 @@ use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddedDatabase {
     /// Until a copy moves.
     pub copies: [NodeId; COPIES],
     /// The restore that made this cluster wrote those copies. So it must never start empty.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
+    /// The first and last of each range of slots that it may ever have. Level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slots: Option<Vec<(u16, u16)>>,
 }
 
 /// As far as this process has heard, in the order of their numbers. Clones share the list, which
@@ -42,14 +45,14 @@ impl AddedDatabases {
         self.0.count.load(Ordering::Acquire)
     }
 
-    pub(crate) fn get(&self, index: u32) -> Option<AddedDatabase> {
-        self.0.list.borrow().get(index as usize).copied()
+    pub fn get(&self, index: u32) -> Option<AddedDatabase> {
+        self.0.list.borrow().get(index as usize).cloned()
     }
 
     pub fn learn(&self, all: &[AddedDatabase]) {
         self.0.list.send_if_modified(|list| {
             let new = all.get(list.len()..).unwrap_or_default();
-            list.extend(new);
+            list.extend_from_slice(new);
             self.0.count.store(list.len() as u32, Ordering::Release);
             !new.is_empty()
         });

@@ -77,7 +77,7 @@ impl Membership {
             .added_databases
             .iter()
             .skip(self.added_databases.len());
-        self.added_databases.extend(new);
+        self.added_databases.extend(new.cloned());
         self.removed.extend(&other.removed);
         self.token_hashes.extend(other.token_hashes.iter().cloned());
         self.reissued.extend(other.reissued.iter().cloned());

@@ -159,7 +159,7 @@ impl SlotRange {
         (u32::from(self.last) + 1).saturating_sub(self.first.into())
     }
 
-    fn overlap(self, other: Self) -> Option<Self> {
+    pub fn overlap(self, other: Self) -> Option<Self> {
         let (first, last) = (self.first.max(other.first), self.last.min(other.last));
         (first <= last).then_some(Self { first, last })
     }

@@ -10,10 +10,15 @@ use crate::archive::flush_one;
 use crate::user_restore::archived::Archived;
 use crate::user_restore::reader::{Reader, unexpected};
 
-pub async fn slot_table(snapshot: Snapshot) -> Result<Option<SlotTable>, ApiError> {
+/// With the database's format level.
+pub async fn slot_table(snapshot: Snapshot) -> Result<(Option<SlotTable>, u64), ApiError> {
     let (mut archived, anyone) = (Archived::new(snapshot), Address::anyone());
-    match (Reader::Then(&mut archived, &anyone).ask(Query::Slots)).await? {
-        Answer::Slots(report) => Ok(report.table),
+    let mut reader = Reader::Then(&mut archived, &anyone);
+    match (
+        reader.ask(Query::Slots).await?,
+        reader.ask(Query::Level).await?,
+    ) {
+        (Answer::Slots(report), Answer::Level(level)) => Ok((report.table, level)),
         _ => Err(unexpected()),
     }
 }
@@ -36,7 +41,7 @@ pub(crate) async fn database_at(
         {
             Err(ArchiveError::NoRestorePoint { .. }) if keeper.is_some() => None,
             Err(ArchiveError::NoRestorePoint { .. }) => break,
-            snapshot => slot_table(snapshot?).await?,
+            snapshot => slot_table(snapshot?).await?.0,
         };
         let state = table.map(|it| it.find(slot).1).unwrap_or_default();
         match state.handover {

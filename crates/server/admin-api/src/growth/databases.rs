@@ -7,7 +7,7 @@ use candor_cluster::{Coordinator, CoordinatorError, Orders};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
-use candor_mover::Databases;
+use candor_mover::{Databases, SlotPlan};
 use candor_store::Epoch;
 use tokio::time::{sleep, timeout};
 
@@ -27,8 +27,11 @@ impl Databases for HostDatabases {
     }
 
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
-        let (first, last) = self.0.layout().first_slots(database)?.into_inner();
-        Some(SlotRange { first, last })
+        super::plans::first_slots(self.0.layout(), database)
+    }
+
+    fn slot_plan(&self) -> Option<SlotPlan> {
+        super::plans::of(self.0.layout())
     }
 
     async fn call(&self, database: DatabaseId, request: Request) -> Result<Answer, Refusal> {

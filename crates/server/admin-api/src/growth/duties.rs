@@ -1,22 +1,28 @@
 //! What each node does about slots by itself. A cluster that has never grown pays almost nothing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_cluster::{Coordinator, CoordinatorError, Orders};
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::SlotRange;
-use candor_mover::{MoveError, Mover};
+use candor_mail::{SlotRange, SlotReport};
+use candor_mover::{Databases, MoveError, Mover};
+use candor_store::Epoch;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::databases::HostDatabases;
+use super::plans::LEVEL_OF_PLANS;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// A cluster that has not grown has tables of slots only if a first attempt to grow died.
 const UNGROWN_LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const QUARANTINE_LOOK_INTERVAL: Duration = Duration::from_secs(60);
+const PARTNERS_LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORTS_AT_ONCE: usize = 16;
 
@@ -37,13 +43,16 @@ async fn grow_when_ordered(mover: Mover<HostDatabases>, coordinator: Coordinator
         let is_lowest = host.nodes().iter().find(|&&it| host.is_up(it)) == Some(&host.me());
         if is_lowest && wanted <= Some(host.layout().database_count()) {
             let moved = mover.even_out().await;
-            // What has moved is cleared up even if a mailbox in quarantine cannot move for days.
+            // What has moved is cleared up even if the rest cannot move for days.
             let is_stuck =
                 moved.as_ref().err().map(MoveError::to_string) == orders.borrow().growth_problem;
-            let outcome = match moved.is_ok() || is_stuck {
-                true => moved.and(mover.clear_up().await),
-                false => moved,
+            let outcome = match moved {
+                Ok(()) | Err(MoveError::Quarantined(..)) => mover.clear_up(None).await.and(moved),
+                _ if is_stuck => moved.and(mover.clear_up(None).await),
+                _ => moved,
             };
+            let awaits_quarantine = matches!(outcome, Err(MoveError::Quarantined(..)))
+                && host.level() >= LEVEL_OF_PLANS;
             let problem = outcome.err().map(|it| it.to_string());
             match &problem {
                 Some(problem) => tracing::warn!(problem, "slots could not move; trying again"),
@@ -53,10 +62,15 @@ async fn grow_when_ordered(mover: Mover<HostDatabases>, coordinator: Coordinator
                 if orders.growing_to == wanted {
                     orders.growing_to = wanted.filter(|_| problem.is_some());
                     orders.growth_problem.clone_from(&problem);
+                    orders.growth_awaits_quarantine = awaits_quarantine;
                 }
                 Ok::<_, CoordinatorError>(())
             };
-            _ = coordinator.change_orders(note).await;
+            if coordinator.change_orders(note).await.is_ok() && awaits_quarantine {
+                sleep(RETRY_PAUSE).await;
+                let ordered_again = orders.wait_for(|it| !it.growth_awaits_quarantine);
+                drop(timeout(QUARANTINE_LOOK_INTERVAL, ordered_again).await);
+            }
         }
         sleep(RETRY_PAUSE).await;
     }
@@ -93,8 +107,9 @@ async fn follow_owners(mover: Mover<HostDatabases>, coordinator: Coordinator) {
             std::future::pending().await
         };
         let growth_ends = async {
-            drop(orders.wait_for(|it| it.growing_to.is_some()).await);
-            drop(orders.wait_for(|it| it.growing_to.is_none()).await);
+            let is_moving = |it: &Orders| it.growing_to.is_some() && !it.growth_awaits_quarantine;
+            drop(orders.wait_for(is_moving).await);
+            drop(orders.wait_for(|it| !is_moving(it)).await);
         };
         tokio::select! {
             () = ask_all => {}
@@ -105,7 +120,7 @@ async fn follow_owners(mover: Mover<HostDatabases>, coordinator: Coordinator) {
 
 /// A database that is new, forced or restored serves nothing until this has been done.
 async fn settle_own_databases(mover: Mover<HostDatabases>) {
-    let (host, mut told) = (&mover.0.0, None);
+    let (host, mut tasks) = (&mover.0.0, BTreeMap::<_, JoinHandle<()>>::new());
     loop {
         _ = timeout(
             UNGROWN_LOOK_INTERVAL,
@@ -116,44 +131,58 @@ async fn settle_own_databases(mover: Mover<HostDatabases>) {
         let (own, has_grown) = (host.own_slot_reports(), host.layout().added.count() > 0);
         let unread = own.iter().filter(|it| has_grown && it.1.is_none());
         join_all(unread.map(|it| timeout(SOURCE_TIMEOUT, mover.report(it.0)))).await;
-        let waiting = own.into_iter().filter_map(|(id, report)| {
-            report
-                .filter(|it| !it.is_settled && (has_grown || it.table.is_some()))
-                .map(|_| id)
-        });
-        let Some(lowest) = waiting.min() else {
-            continue;
-        };
-        let problem = settle(&mover, lowest).await.err();
-        if let Some(problem) = problem.as_ref().filter(|_| problem != told) {
-            tracing::warn!(
-                %problem,
-                "database {lowest} serves no account until it has compared its slots with every \
-                 other database's"
-            );
+        tasks.retain(|_, it| !it.is_finished());
+        for id in own
+            .into_iter()
+            .filter_map(|(id, it)| timeline_if_unsettled(host, it).map(|_| id))
+        {
+            let start = || tokio::spawn(settle(Mover(mover.0.clone()), id));
+            tasks.entry(id).or_insert_with(start);
+            // Its repair is that of all.
+            if mover.0.slot_plan().is_none() {
+                break;
+            }
         }
-        told = problem;
     }
 }
 
-/// For all databases, unless that is the duty of a lower one's node.
-async fn settle(mover: &Mover<HostDatabases>, own: DatabaseId) -> Result<(), MoveError> {
-    let reports = mover.reports().await?;
-    if reports.iter().position(|it| !it.is_settled) != Some(own.0 as usize) {
-        return Ok(());
-    }
-    mover.repair().await?;
-    tracing::info!("the databases have compared their slots");
-    // Accounts that had left have come back with a database that was set back.
-    if reports.iter().any(|it| !it.is_settled && it.timeline.0 > 0) {
-        let mover = Mover(mover.0.clone());
-        tokio::spawn(async move {
-            if let Err(problem) = mover.clear_up().await {
-                tracing::warn!(%problem, "run `candor database grow` later, to clear up");
+fn timeline_if_unsettled(host: &Host, report: Option<SlotReport>) -> Option<Epoch> {
+    let has_grown = host.layout().added.count() > 0;
+    let waiting = report.filter(|it| !it.is_settled && (has_grown || it.table.is_some()));
+    waiting.map(|it| it.timeline)
+}
+
+/// Ends once the database is settled, or no longer active here.
+async fn settle(mover: Mover<HostDatabases>, id: DatabaseId) {
+    let (host, mut told) = (&mover.0.0, None);
+    let own_report = || host.own_slot_reports().into_iter().find(|it| it.0 == id)?.1;
+    while let Some(timeline) = timeline_if_unsettled(host, own_report()) {
+        match mover.settle(id).await {
+            Ok(true) => {
+                tracing::info!("database {id} has compared its slots");
+                if timeline > Epoch(0) {
+                    tokio::spawn(clear_up(Mover(mover.0.clone()), id));
+                }
+                return;
             }
-        });
+            Err(problem) if told.as_ref() != Some(&problem) => {
+                tracing::warn!(%problem, "database {id} serves no account until it has compared its slots with its partners'");
+                told = Some(problem);
+            }
+            _ => {}
+        }
+        sleep(LOOK_INTERVAL).await;
     }
-    Ok(())
+}
+
+/// Accounts that had left have come back with a database that was set back.
+async fn clear_up(mover: Mover<HostDatabases>, id: DatabaseId) {
+    while mover.are_partners_settled(id).await != Ok(true) {
+        sleep(PARTNERS_LOOK_INTERVAL).await;
+    }
+    if let Err(problem) = mover.clear_up(Some(id)).await {
+        tracing::warn!(%problem, "run `candor database grow` later, to clear up");
+    }
 }
 
 /// So that no mail waits for a mover that has died between a release and its opening.

@@ -4,6 +4,7 @@ pub mod archived;
 mod databases;
 pub(crate) mod duties;
 pub(crate) mod listing;
+pub mod plans;
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use axum::extract::State;
 use candor_cluster::{AddedDatabase, Orders};
 use candor_disk::DatabaseId;
 use candor_mail::{Operation, Query, Refusal, SlotRange};
-use candor_mover::{MoveError, Mover, moves_to_even};
+use candor_mover::{MoveError, Mover};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -46,6 +47,9 @@ pub struct Growth {
     pub slots_to_clear: Option<u32>,
     /// What the last try ran into. It is tried again by itself.
     pub problem: Option<String>,
+    /// All is done but for the slots of mailboxes in quarantine. They follow by themselves.
+    #[serde(default)]
+    pub awaits_quarantine: bool,
 }
 
 pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError> {
@@ -62,8 +66,13 @@ pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError>
     Ok(Json(Growth {
         databases: admin.host().layout().database_count(),
         growing: orders.growing_to.is_some(),
-        slots_to_move: (tables.as_ref())
-            .map(|it| moves_to_even(it).iter().map(|it| it.slots.count()).sum()),
+        slots_to_move: (tables.as_ref()).map(|it| {
+            mover(&admin)
+                .moves_left(it)
+                .iter()
+                .map(|it| it.slots.count())
+                .sum()
+        }),
         slots_to_clear: tables.as_ref().map(|tables| {
             let runs = tables.iter().flat_map(|it| it.within(SlotRange::ALL));
             runs.filter(|it| it.1.is_kept())
@@ -71,6 +80,7 @@ pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError>
                 .sum()
         }),
         problem: orders.growth_problem,
+        awaits_quarantine: orders.growth_awaits_quarantine,
     }))
 }
 
@@ -84,7 +94,13 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
     let known = admin.overseer.membership();
     let present = layout.databases + known.added_databases.len() as u32;
     check_number(&admin, present, to)?;
-    let added = place(&admin, to - present).await?;
+    let mut added = place(&admin, to - present).await?;
+    if host.level() >= plans::LEVEL_OF_PLANS
+        && let Some(mut plan) = plans::with(layout, &known.added_databases)
+    {
+        plan.share_out(DatabaseId(present), to);
+        plans::store(plan, &mut added);
+    }
 
     let reports = mover.reports().await.map_err(cannot_grow)?;
     require_confirmed_accounts(&admin).await?;
@@ -109,6 +125,7 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
         }
         orders.members.added_databases.clone_from(&wanted);
         orders.growing_to = Some(to);
+        orders.growth_awaits_quarantine = false;
         Ok(())
     };
     admin
@@ -168,6 +185,7 @@ async fn place(admin: &Admin, count: u32) -> Result<Vec<AddedDatabase>, ApiError
     Ok((placed.into_iter().map(|copies| AddedDatabase {
         copies,
         is_restored,
+        slots: None,
     }))
     .collect())
 }

@@ -20,7 +20,7 @@ use super::{CopyState, CopySummary, DatabaseState, DatabaseStatus, NodeStatus};
 const HEALTHY_LAG: Duration = Duration::from_secs(1);
 const HEALTHY_LAG_BYTES: u64 = 16 << 20;
 const UNSETTLED: &str = "it serves no account until it is sure of its slots. If it is new, forced or \
-                         restored, every other database must answer for that";
+                         restored, every other database that may have had one of them must answer for that";
 
 /// The reports of the nodes that answered.
 pub struct Survey {

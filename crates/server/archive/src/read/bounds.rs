@@ -32,6 +32,13 @@ pub(super) struct End {
     pub tail: Option<Position>,
 }
 
+impl RestoreBounds {
+    /// A restore takes that log, but a snapshot does not show it.
+    pub fn has_log_in_doubt(&self) -> bool {
+        self.ends.values().any(|it| it.tail.is_some())
+    }
+}
+
 impl History {
     pub fn bounds(&self) -> RestoreBounds {
         self.0.bounds.lock().clone()

@@ -32,6 +32,9 @@ pub struct Orders {
     /// Why the last try at that ended early.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub growth_problem: Option<String>,
+    /// All is done but for the slots of mailboxes in quarantine. Level 4.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub growth_awaits_quarantine: bool,
 }
 
 impl Orders {
