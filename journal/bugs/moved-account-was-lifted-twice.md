@@ -17,5 +17,12 @@ A timeline that is not above the source's all the same counts from the target's,
 **Tests.** `a_third_restore_to_before_a_move_raises_the_uid_validity`, `a_target_that_is_forced_on_below_its_sources_timeline_repeats_no_uid_validity`,
 and `test_a_restore_to_before_a_growth_outranks_forcings_on_both_sides_of_it`. The simulator's `growth` now forces each database on by its own timeline and that floor alone.
 
-**What remains.** The value is still lower, though different, for an account that moved before level 4, since apps may have seen its double lift.
-The same holds if the restore brings back an earlier account of an address that was added again at the target.
+**A miss.** An address that was deleted, and added again at the target, counted from the target's graveyard, and so was lifted twice too.
+What is remembered of a moved address now has its last value, and the next account goes on from there:
+`an_address_that_is_added_again_at_its_target_stays_below_a_later_restore_of_its_source`.
+
+**What no record can tell.** In two cases the value is lower, though different.
+
+- The account moved before level 4. Apps may have seen its double lift, and a state from before the move knows nothing of that.
+- The address was first added at the target, a restore goes back to before it existed, and an operator adds it anew. The restored state has never heard of it,
+  and its database's count began at another time than the target's.

@@ -45,7 +45,7 @@ pub(crate) fn create(
     let mut created = 0;
     for (address, account) in new {
         if directory::find(pages, address)?.is_none() {
-            let listing = Listing {
+            let mut listing = Listing {
                 namespace: Default::default(),
                 account: account.clone(),
                 inbox,
@@ -60,6 +60,9 @@ pub(crate) fn create(
                 is_partial: false,
                 validity_stamp: Some(now.timeline),
             };
+            if let Some(last) = former::take_last_validity(pages, address)? {
+                listing.go_on_from(last);
+            }
             directory::put(pages, address, &listing)?;
             created += 1;
         }
@@ -193,7 +196,7 @@ pub(crate) fn delete(
         disk_space::release_all(pages, tree)?;
     }
     graveyard::bury(pages, tree, FolderId(last.max(validity.0)), now.timeline)?;
-    former::remember(pages, address, now.timeline)?;
+    former::remember(pages, address, validity, now.timeline)?;
     directory::delete(pages, address)
 }
 

@@ -8,8 +8,8 @@ use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{Former, Life, Listing, Spent, records};
-use crate::{Access, Account, Address, Incarnation, Revival};
+use crate::schema::{Former, LastValidity, Life, Listing, Spent, records};
+use crate::{Access, Account, Address, Incarnation, Revival, UidValidity};
 
 /// With this limit the record never spills.
 pub(crate) const MAX_LINE: usize = 16;
@@ -52,10 +52,26 @@ pub(crate) fn keeps_up_with_epochs(pages: &mut dyn ReadPages, address: &Address)
     Ok(former.is_some_and(|it| it.keeps_up_with_epochs))
 }
 
+/// It serves once. If the new account is lost and not deleted, its values would be given out again.
+pub(crate) fn take_last_validity(
+    pages: &mut dyn WritePages,
+    address: &Address,
+) -> Result<Option<LastValidity>> {
+    let Some(mut former) = unless_damaged(find(pages, address))?.flatten() else {
+        return Ok(None);
+    };
+    let last = former.last_validity.take();
+    if last.is_some() {
+        put(pages, address, &former)?;
+    }
+    Ok(last)
+}
+
 /// Before the account is deleted.
 pub(crate) fn remember(
     pages: &mut dyn WritePages,
     address: &Address,
+    last: UidValidity,
     timeline: Epoch,
 ) -> Result<()> {
     let listing = directory::require(pages, address)?;
@@ -73,6 +89,14 @@ pub(crate) fn remember(
         access: listing.access,
         spent,
         keeps_up_with_epochs: listing.keeps_up_with_epochs,
+        last_validity: listing
+            .arrival
+            .lifts_from_own_timeline
+            .then_some(LastValidity {
+                shown: last.0,
+                stamp: timeline,
+                own_timeline: listing.arrival.timeline(timeline),
+            }),
     };
     put(pages, address, &former)
 }
@@ -104,6 +128,7 @@ pub(crate) fn revive(
         Some(former) if former.has(&was) => former,
         other => Former {
             line: vec![was],
+            last_validity: None,
             account: locked.clone(),
             access: suspended.clone(),
             keeps_up_with_epochs: other.as_ref().is_some_and(|it| it.keeps_up_with_epochs),
@@ -129,6 +154,7 @@ pub(crate) fn revive(
     if former.line.len() >= MAX_LINE {
         former.line.remove(1);
     }
+    former.last_validity = None;
     former.line.push(Life::of(&listing));
     put(pages, address, &former).map(|()| revival)
 }

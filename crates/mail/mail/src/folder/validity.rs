@@ -22,7 +22,7 @@ use candor_store::{Epoch, ReadPages};
 
 use crate::account::directory;
 use crate::job::Result;
-use crate::schema::{FolderState, Listing};
+use crate::schema::{Arrival, FolderState, LastValidity, Listing};
 use crate::{Address, Answer, UidValidity};
 
 /// A timeline's epoch follows the clock. So two that begin from one state within the same step of so
@@ -35,7 +35,42 @@ pub fn lift(timeline: Epoch) -> u32 {
     timeline.0 / LIFT_STEP_SECONDS
 }
 
+/// The timeline from which `timeline` lifts the values of an address that has moved.
+fn lifted_from(stamp: Epoch, own: Epoch, timeline: Epoch) -> Epoch {
+    match timeline != stamp && timeline.starts_timeline(own) {
+        true => own,
+        false => stamp,
+    }
+}
+
+impl LastValidity {
+    /// As that timeline of its database shows it.
+    pub(crate) fn in_timeline(self, timeline: Epoch) -> Self {
+        let base = lift(lifted_from(self.stamp, self.own_timeline, timeline));
+        Self {
+            shown: self.shown.wrapping_add(lift(timeline)).wrapping_sub(base),
+            stamp: timeline,
+            own_timeline: self.arrival().timeline(timeline),
+        }
+    }
+
+    fn arrival(self) -> Arrival {
+        Arrival {
+            arrived_in: self.stamp,
+            own_timeline: self.own_timeline,
+            lifts_from_own_timeline: true,
+            ..Arrival::default()
+        }
+    }
+}
+
 impl Listing {
+    /// For a new account.
+    pub(crate) fn go_on_from(&mut self, last: LastValidity) {
+        self.validity_shift = last.shown.wrapping_add(1).wrapping_sub(self.inbox.0);
+        (self.validity_stamp, self.arrival) = (Some(last.stamp), last.arrival());
+    }
+
     pub fn validity(&self, original: UidValidity, timeline: Epoch) -> UidValidity {
         UidValidity(original.0.wrapping_add(self.shift(timeline)).max(1))
     }
@@ -55,11 +90,10 @@ impl Listing {
         match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,
             Some(stamp) => {
-                let own = self.arrival.own_timeline;
-                let follows_own = self.arrival.lifts_from_own_timeline
-                    && timeline != stamp
-                    && timeline.starts_timeline(own);
-                let base = lift(if follows_own { own } else { stamp });
+                let base = lift(match self.arrival.lifts_from_own_timeline {
+                    true => lifted_from(stamp, self.arrival.own_timeline, timeline),
+                    false => stamp,
+                });
                 let shift = (self.validity_shift.wrapping_add(lift(timeline))).wrapping_sub(base);
                 let is_overtaken = self.keeps_up_with_epochs
                     && timeline != stamp

@@ -14,7 +14,7 @@ use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop, Time};
 use crate::schema::records::Stored;
-use crate::schema::{Former, keys, records};
+use crate::schema::{Former, LastValidity, keys, level, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Export, Exported, FolderId, MAX_COPIED_ROWS};
 use crate::{Refusal, RowVersion, Slot, SlotRange, UsedIds};
@@ -72,16 +72,18 @@ pub(crate) fn query(pages: &mut dyn ReadPages, export: &Export, now: Time) -> Re
             None => vec![None; keys.len().min(MAX_COPIED_ROWS)],
         }),
         Export::Served { slots, after } => served(pages, *slots, after.as_ref())?,
-        Export::UsedIds => {
-            let highest = graveyard::highest_folder(pages)?.0;
-            Exported::UsedIds(UsedIds {
-                highest: FolderId(highest.saturating_add(validity::lift(now.timeline))),
-                forgotten: graveyard::highest_forgotten(pages)?,
-            })
-        }
+        Export::UsedIds => Exported::UsedIds(UsedIds {
+            highest: FolderId(highest_shown(pages, now)?),
+            forgotten: graveyard::highest_forgotten(pages)?,
+        }),
     };
     let pages = outside;
     Ok(Unversioned { answer, pages })
+}
+
+/// Of any deleted account.
+fn highest_shown(pages: &mut dyn ReadPages, now: Time) -> Result<u32> {
+    Ok((graveyard::highest_folder(pages)?.0).saturating_add(validity::lift(now.timeline)))
 }
 
 fn tree_of(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Tree>> {
@@ -130,7 +132,21 @@ fn served(
 }
 
 fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<AccountHead> {
-    let former = records::get::<Former>(pages, graveyard::TREE, &graveyard::former_key(address))?;
+    let mut former =
+        records::get::<Former>(pages, graveyard::TREE, &graveyard::former_key(address))?;
+    let listing = directory::find(pages, address)?;
+    if let Some(former) = former.as_mut().filter(|_| listing.is_none())
+        && level::allows(pages, super::LEVEL_OF_OWN_LIFTS)?
+    {
+        former.last_validity = Some(match former.last_validity {
+            Some(last) => last.in_timeline(now.timeline),
+            None => LastValidity {
+                shown: highest_shown(pages, now)?,
+                stamp: now.timeline,
+                own_timeline: now.timeline,
+            },
+        });
+    }
     let mut head = AccountHead {
         former: former.as_ref().map(encoded),
         timeline: now.timeline,
@@ -138,7 +154,7 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
         served_seconds: expiry::served_seconds(pages, now)?,
         ..AccountHead::default()
     };
-    if let Some(listing) = directory::find(pages, address)? {
+    if let Some(listing) = listing {
         head.listing = Some(encoded(&listing));
         head.may_lack_history = doubt::may_lack_history(pages, &listing, now.timeline)?;
         head.has_long_change = match Mailbox::open(pages, address) {

@@ -5,15 +5,13 @@ use candor_store::WritePages;
 use candor_tree::Tree;
 use candor_tree::value::Value;
 
-use super::{bounded, erase};
+use super::{LEVEL_OF_OWN_LIFTS, bounded, erase};
 use crate::account::{directory, disk_space, graveyard, limits};
 use crate::job::{Result, Stop, Time};
 use crate::outbox::{self, schedule};
 use crate::schema::{Former, Intent, Listing, keys, level, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Handover, Import, MAX_COPIED_ROWS, SlotRange};
-
-const LEVEL_OF_OWN_LIFTS: u64 = 4;
 
 /// `slots` are those of the inflow. No other account may be touched.
 pub(super) fn take(
@@ -94,16 +92,19 @@ fn adopt(
     if listing.as_ref().is_none_or(|it| it.root.is_none()) {
         erase(pages, address)?;
     }
+    // Whatever made the target forget has raised its timeline or its count since. So the account
+    // gets new UIDVALIDITYs or skips UIDs, as it would have if it had stayed.
+    let (timeline, skips) = again.map_or((now.timeline, now.skips), |it| (it.timeline, it.skips));
     if let Some(former) = &head.former {
-        let former: Former = records::decode(&key, former)?;
+        let mut former: Former = records::decode(&key, former)?;
+        if let Some(last) = &mut former.last_validity {
+            last.stamp = timeline;
+        }
         records::put(pages, graveyard::TREE, &key, &former)?;
     }
     let Some(mut listing) = listing else {
         return Ok(());
     };
-    // Whatever made the target forget has raised its timeline or its count since. So the account
-    // gets new UIDVALIDITYs or skips UIDs, as it would have if it had stayed.
-    let (timeline, skips) = again.map_or((now.timeline, now.skips), |it| (it.timeline, it.skips));
     let served_seconds = expiry::served_seconds(pages, now)?;
     listing.arrive(head, timeline, skips, served_seconds);
     listing.arrival.lifts_from_own_timeline = level::allows(pages, LEVEL_OF_OWN_LIFTS)?;

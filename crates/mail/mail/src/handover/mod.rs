@@ -17,6 +17,7 @@ use crate::schema::{level, records};
 use crate::{Address, FolderId, HandoverStep, MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, StaleOrder};
 
 const HANDOVER_LEVEL: u64 = 3;
+const LEVEL_OF_OWN_LIFTS: u64 = 4;
 
 impl From<StaleOrder> for Stop {
     fn from(_: StaleOrder) -> Self {

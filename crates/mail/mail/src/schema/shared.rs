@@ -60,6 +60,17 @@ record! {
         4 => spent: Spent,
         /// Level 3. The next account inherits it.
         33 => keeps_up_with_epochs: bool,
+        /// Level 4. Only while an address that has moved has no account.
+        34 => last_validity: Option<LastValidity>,
+    }
+
+    /// The next account goes on from this. Its database's own count follows other timelines.
+    #[derive(Clone, Copy)]
+    struct LastValidity {
+        1 => shown: u32,
+        /// The database's timeline then, and the address's: see `Arrival`.
+        2 => stamp: Epoch,
+        3 => own_timeline: Epoch,
     }
 
     /// An account that a new timeline has undone may have had the same id as another's. But no two

@@ -184,6 +184,7 @@ layouts! {
         Self { folder, forgotten }
     };
     Former = |from| Self {
+        last_validity: None,
         line: from.list(|from| {
             let (inbox, created_in, _until): (_, _, u32) = from.take()?;
             Ok(Life { inbox: FolderId(inbox), created_in: Epoch(created_in) })

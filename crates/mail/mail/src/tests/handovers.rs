@@ -357,3 +357,35 @@ fn a_target_that_is_forced_on_below_its_sources_timeline_repeats_no_uid_validity
         assert!(std::mem::replace(&mut shown, target.validity(INBOX).0) < shown);
     }
 }
+
+#[test]
+fn an_address_that_is_added_again_at_its_target_stays_below_a_later_restore_of_its_source() {
+    for (is_deleted_first, is_added_first) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+        let first = timeline_after(Epoch(9));
+        source.lead_in(first);
+        let mut shown = vec![source.validity(INBOX).0];
+        if is_deleted_first {
+            source.must(ANN, Change::DeleteAccount);
+        }
+        source.copy_ann_to(&mut target);
+        _ = target.change(ANN, Change::DeleteAccount);
+        if is_added_first {
+            target.must(ANN, create_accounts([ANN]));
+            shown.push(target.validity(INBOX).0);
+        }
+        target.lead_in(timeline_after(first));
+        for _ in 0..2 {
+            target.must(ANN, create_accounts([ANN]));
+            target.must(ANN, create_folder("a"));
+            shown.extend([INBOX, "a"].map(|it| target.validity(it).0));
+            target.must(ANN, Change::DeleteAccount);
+        }
+        source.lead_in(timeline_after(timeline_after(first)));
+        source.must(ANN, create_accounts([ANN]));
+        shown.push(source.validity(INBOX).0);
+        assert!(shown.is_sorted_by(|a, b| a < b), "{shown:?}");
+    }
+}
