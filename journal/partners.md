@@ -11,7 +11,7 @@ So a fleet's restore took no mail until its last database was done, and one dead
 | **Each added database's entry lists its slots, for good** | Built. It trusts only the list that already said how many databases there are |
 
 The others were only reasoned about. The rules of repair did not change. They were always for one slot at a time, and every database that can know a slot is still read.
-Settling one database is what the model calls a mover that dies half-way, so the model is unchanged too. The simulator's `growth` now settles each database by itself, at a time of its own.
+Settling one database is what the model calls a mover that dies half-way, so the model is unchanged too. The simulator's `growth` now settles each database by itself, at a time of its own, and while another is silent.
 
 | Growth | Databases waited for, before | Now |
 |---|--:|--:|

@@ -431,4 +431,4 @@ These ran on d3d00ec2, in the release build of a fresh clone. Only documents hav
 
 **The failure** is `cluster` seed 2134129323: "a chore is stuck". A trace shows node 0's verification waiting for its log to reach the position that it was given.
 The simulator gives the copy's own end of log, of which 2,864 uncommitted bytes were then cut. The admin API gives the active's applied position, which is never cut.
-So the fault is the simulator's. Its `start_chore` is not mended yet, and that run's last checks did not happen.
+So the fault is the simulator's. That run's last checks did not happen. Its `start_chore` was mended later, and the seed then passed.

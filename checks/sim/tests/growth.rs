@@ -17,5 +17,6 @@ fn no_user_notices_a_move_and_each_account_has_one_database_after_any_forcing() 
     assert!(runs_with(|it| it.forwarded_calls) >= 30);
     assert!(runs_with(|it| it.mover_deaths) >= 20);
     assert!(runs_with(|it| it.set_back_while_moving) >= 10);
+    assert!(runs_with(|it| it.settled_without_all) >= 10);
     assert!(runs_with(|it| it.raised_validities) >= 20);
 }

@@ -43,6 +43,7 @@ pub struct Counts {
     pub forwarded_calls: u64,
     pub mover_deaths: u64,
     pub set_back_while_moving: u64,
+    pub settled_without_all: u64,
     pub raised_validities: u64,
 }
 
@@ -333,6 +334,16 @@ impl Run {
                 _ = mover.settle(id).await;
             }
         };
+        if let Some(plan) = mover.0.slot_plan() {
+            let silent = DatabaseId(self.world.draw(mover.0.count()));
+            self.world.state().silent = Some(silent);
+            let strangers = self
+                .ids()
+                .filter(|&it| !plan.scope_of(it).databases.contains(&silent));
+            let settled = join_all(strangers.map(settle)).await.len();
+            self.counts.borrow_mut().settled_without_all += settled as u64;
+            self.world.state().silent = None;
+        }
         join_all(self.ids().map(settle)).await;
         let Ok(reports) = mover.reports().await else {
             return;

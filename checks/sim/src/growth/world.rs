@@ -34,6 +34,8 @@ pub(super) struct State {
     /// The calls that a database has sent on to another.
     pub forwarded: u64,
     pub slot_plan: Option<SlotPlan>,
+    /// No call reaches it.
+    pub silent: Option<DatabaseId>,
     pub forcing_floor: Epoch,
     calls: BTreeMap<u64, OpenCall>,
     results: BTreeMap<u64, Result<Answer, Refusal>>,
@@ -163,6 +165,7 @@ impl World {
             databases: 1,
             groups: BTreeMap::new(),
             forwarded: 0,
+            silent: None,
             slot_plan: None,
             forcing_floor: Epoch(0),
             calls: BTreeMap::new(),
@@ -224,6 +227,10 @@ impl Databases for &World {
     }
 
     async fn call(&self, database: DatabaseId, request: Request) -> Result<Answer, Refusal> {
+        if self.state().silent == Some(database) {
+            self.sleep(ROUND).await;
+            return Err(Refusal::Unavailable);
+        }
         let number = self.state().begin(database, request);
         self.until(|state| state.results.remove(&number)).await
     }
