@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
-use candor_replica::{Action, Assignment, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
+use candor_replica::{Action, Assignment, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Enrolment, Poll};
 use candor_replica::{
     HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK,
@@ -302,18 +302,6 @@ impl Cluster {
     /// Has the copy write out its whole log, and then read everything back.
     pub fn start_verification(&mut self, node: NodeId) {
         self.start_chore(node, true);
-    }
-
-    /// Like the admin API, it waits only for applied log. Any other may yet be cut.
-    pub(super) fn start_chore(&mut self, node: NodeId, verify: bool) {
-        let applied = |node| Some(self.status(node)?.applied);
-        let at_active = self.active().and_then(applied).unwrap_or_default();
-        if let Some(through) = applied(node).map(|own| own.max(at_active)) {
-            let process = self.process(node);
-            process.verification = Verification::Running;
-            let chore = Chore { through, verify };
-            self.input(node, Input::Chore(ChoreId(0), chore));
-        }
     }
 
     fn drive(&mut self, node: NodeId) {

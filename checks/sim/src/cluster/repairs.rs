@@ -4,14 +4,28 @@ use std::collections::BTreeSet;
 
 use candor_disk::{BLOCK_BYTES, Buffer, Disk, FaultyDisk, FileId, FileKind, MemoryDisk};
 use candor_replica::SourceFailure;
+use candor_replica::{Chore, ChoreId, Input};
 use candor_replica::{Incident, NodeId, RepairCounts, RepairSettings, RepairSource, Replica};
 use candor_store::{Damage, PAGE_BYTES, PageId, claimed_version};
 
 use super::Path;
+use super::process::Verification;
 use super::world::{Cluster, NODES, others};
 use crate::store::format::is_torn;
 
 impl Cluster {
+    /// Like the admin API, it waits only for applied log. Any other may yet be cut.
+    pub(super) fn start_chore(&mut self, node: NodeId, verify: bool) {
+        let applied = |node| Some(self.status(node)?.applied);
+        let at_active = self.active().and_then(applied).unwrap_or_default();
+        if let Some(through) = applied(node).map(|own| own.max(at_active)) {
+            let process = self.process(node);
+            process.verification = Verification::Running;
+            let chore = Chore { through, verify };
+            self.input(node, Input::Chore(ChoreId(0), chore));
+        }
+    }
+
     pub fn disk(&self, node: NodeId) -> &FaultyDisk<MemoryDisk> {
         &self.nodes[node].device.disk
     }
