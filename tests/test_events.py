@@ -77,7 +77,7 @@ class Events(ClusterCase):
         counts = metrics(first)
         self.assertEqual(counts['candor_operations_total{operation="delivery",outcome="ok"}'], 5)
         self.assertEqual(counts['candor_operations_total{operation="delivery",outcome="refused"}'], 1)
-        self.assertEqual(counts['candor_operation_duration_seconds_count{operation="delivery"}'], 5)
+        self.assertEqual(counts['candor_operation_duration_seconds_bucket{le="+Inf",operation="delivery"}'], 5)
         [times] = (it for it in third.admin("GET", "/v1/timings?node=1")["operations"] if it["operation"] == "delivery")
         self.assertTrue(times["count"] == 5 and 0 < times["p50_ms"] <= times["p99_ms"], times)
 

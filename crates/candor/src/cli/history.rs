@@ -92,6 +92,7 @@ fn row(mut event: Map<String, Value>) -> [String; 5] {
     let [node, kind] = ["node", "event"].map(|it| take(it).unwrap_or_default());
     let outcome = take("outcome").filter(|it| it != "ok");
     let by = ["protocol", "client", "app", "master", "token"].map(&mut take);
+    take("account");
     if kind != "delivery" {
         take("id");
     }

@@ -57,13 +57,17 @@ impl Queue {
     }
 
     /// Waits up to `timeout` for a line, and then up to `gathering` for more. So the subscriber is
-    /// woken once for many events.
-    pub fn wait(&self, timeout: Duration, gathering: Duration) {
+    /// woken once for many events. False if none came.
+    pub fn wait(&self, timeout: Duration, gathering: Duration) -> bool {
         let mut state = self.state.lock();
         (self.changed).wait_while_for(&mut state, |it| it.waiting.events == 0, timeout);
+        if state.waiting.events == 0 {
+            return false;
+        }
         let has_time =
             |it: &mut State| !it.is_draining && it.waiting.text.len() <= self.ample_bytes();
         self.changed.wait_while_for(&mut state, has_time, gathering);
+        true
     }
 
     /// The caller must [`Self::settle`] its events.

@@ -342,7 +342,11 @@ fn add_calls(registry: &mut Registry, admin: &Admin) {
 }
 
 fn add_space(registry: &mut Registry, report: &NodeReport) {
-    let Some(space) = report.space else {
+    let disks = report.disks.iter().filter(|it| !it.databases.is_empty());
+    let fullest = disks
+        .filter_map(|it| it.space)
+        .min_by_key(|it| it.free_bytes);
+    let Some(space) = fullest.or(report.space) else {
         return;
     };
     let is_nearly_full = u64::from(space.fullness != Fullness::Normal);
@@ -350,7 +354,7 @@ fn add_space(registry: &mut Registry, report: &NodeReport) {
     for (name, help, value) in [
         (
             "disk_total_bytes",
-            "The size of the data disk",
+            "The size of the data disk, or of the fullest of several",
             space.total_bytes,
         ),
         ("disk_free_bytes", "What is free on it", space.free_bytes),

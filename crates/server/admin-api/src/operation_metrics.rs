@@ -65,7 +65,7 @@ impl Collector for Durations {
             let bounds = BOUNDS_MICROS
                 .iter()
                 .map(|&it| it as f64 / 1e6)
-                .chain([f64::MAX]);
+                .chain([f64::INFINITY]);
             let buckets = Vec::from_iter(bounds.zip(totals.buckets));
             let (seconds, count) = (totals.micros as f64 / 1e6, totals.buckets.iter().sum());
             family

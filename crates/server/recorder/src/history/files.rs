@@ -5,7 +5,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{open_file, sealed};
 
@@ -34,6 +34,8 @@ pub(super) struct Files {
     bounds: Bounds,
     /// Its number. Forgotten after any error, to start afresh from what is there.
     open: Option<u64>,
+    /// When the first write was made that has not been synced.
+    pub unsynced_since: Option<Instant>,
     /// Lines that were spoilt when their file was sealed.
     pub garbled: u64,
 }
@@ -60,6 +62,7 @@ impl Files {
             folder,
             bounds,
             open: None,
+            unsynced_since: None,
             garbled: 0,
         }
     }
@@ -131,7 +134,15 @@ impl Files {
         }
         file.write_all(&open_file::encode(lines))?;
         self.open = Some(number);
+        self.unsynced_since.get_or_insert_with(Instant::now);
         Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        match self.unsynced_since.take().and(self.open) {
+            Some(number) => File::open(self.path(number, OPEN))?.sync_data(),
+            None => Ok(()),
+        }
     }
 
     fn is_due(&self, number: u64, now_ms: u64) -> bool {
@@ -151,7 +162,11 @@ impl Files {
             DirBuilder::new().mode(0o700).create(&self.folder)?;
         }
         let number = now_ms.max(last_sealed + 1);
-        create(&self.path(number, OPEN)).map(|_| number)
+        create(&self.path(number, OPEN))?;
+        for folder in [&self.folder, &self.folder.join("..")] {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(number)
     }
 
     /// After a crash in the middle, it is simply done again.

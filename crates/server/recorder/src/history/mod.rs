@@ -26,6 +26,8 @@ use line::{Line, key_of};
 use sealed::{SealedFile, is_garbled};
 
 const MAX_EXTRACT_BYTES: usize = 512 << 10;
+const QUIET_BEFORE_SYNC: Duration = Duration::from_millis(200);
+const MAX_UNSYNCED_TIME: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 
 pub struct EventHistory {
@@ -94,14 +96,26 @@ impl EventHistory {
                 tracing::warn!(%error, "old events could not be deleted; trying again later");
             }
         }
-        self.queue.wait(IDLE_WAKE_INTERVAL, GATHERING_TIME);
-        let stored = self.store_waiting(&mut self.files.lock());
+        let stored = self.store_next();
         let was_failing = self.is_failing.swap(stored.is_err(), Ordering::Relaxed);
         if let Err(error) = stored {
             if !was_failing {
                 tracing::warn!(%error, "events are left out of the history. Mail is not affected");
             }
             std::thread::sleep(PAUSE_AFTER_ERROR);
+        }
+    }
+
+    /// It syncs once events pause, so a busy node does that seldom.
+    fn store_next(&self) -> io::Result<()> {
+        let unsynced_since = self.files.lock().unsynced_since;
+        let timeout = unsynced_since.map_or(IDLE_WAKE_INTERVAL, |_| QUIET_BEFORE_SYNC);
+        let has_more = self.queue.wait(timeout, GATHERING_TIME);
+        let mut files = self.files.lock();
+        self.store_waiting(&mut files)?;
+        match has_more && unsynced_since.is_none_or(|it| it.elapsed() < MAX_UNSYNCED_TIME) {
+            true => Ok(()),
+            false => files.sync(),
         }
     }
 

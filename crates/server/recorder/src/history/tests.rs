@@ -213,7 +213,7 @@ proptest! {
         let mut stored = fs::read(path).unwrap();
         let at = (place.powi(4) * stored.len() as f64) as usize;
         stored[at..].iter_mut().zip(noise).for_each(|(byte, noise)| *byte ^= noise);
-        // The open file is not synced, so it may lose its end unnoticed.
+        // Nothing tells that the open file has lost its end.
         if is_cut && file > 0 {
             stored.truncate(at);
         }
