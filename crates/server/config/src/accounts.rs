@@ -9,24 +9,30 @@ use toml::Value;
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Logins {
+    /// Slows down and then refuses those who keep giving wrong passwords.
     pub throttle: bool,
     /// That have not logged in yet.
     pub connections_per_address: u32,
+    /// On this node. 0 means no limit.
     pub connections_per_account: u32,
 }
 
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Delivery {
+    /// Any of these characters begins the detail of `user+detail@domain`.
     pub delimiters: Delimiters,
+    /// Puts such mail into the folder that the detail names, if it exists.
     // Files `user+lists` into the folder `lists` with no Sieve script. Off, since any sender could
     // then choose the folder. Turn it on if users had that on their old server. Nothing was
     // measured, and it has no journal entry: see docs/operating/accounts.md.
     pub detail_folders: bool,
+    /// A Sieve script that runs before each account's own.
     pub site_script: Option<PathBuf>,
     /// A folder of `NAME.sieve`, for `include :global`.
     pub global_scripts: Option<PathBuf>,
     pub spam_score: Option<SpamScore>,
+    /// The SMTP server for Sieve's redirect and vacation, as `host:port`.
     pub relay: Option<RelayAddress>,
 }
 
@@ -34,7 +40,9 @@ pub struct Delivery {
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SpamScore {
+    /// The field in which `spamtest` finds the score.
     pub header: String,
+    /// From this score on, a message is certainly spam.
     pub max: std::num::NonZeroU32,
 }
 

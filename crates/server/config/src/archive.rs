@@ -15,18 +15,26 @@ const DAY_SECONDS: u64 = 24 * 3600;
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Archive {
+    /// `file:///folder` or `s3://bucket/prefix`.
     pub url: String,
+    /// Has the 64 hexadecimal digits that encrypt the archive.
     pub key_file: Option<PathBuf>,
     /// `candor dev` sets it when it is given no key.
     // Leaves no key to lose. Off, since whoever can read the archive then reads all mail. Turn it
     // on for trials. It saves no work, since a key that everybody knows is used instead
     // (journal/archive.md, "Encryption"); nothing was measured.
     pub unencrypted: bool,
+    /// How far back a restore can go. By default 30.
     pub keep_days: u16,
+    /// How often log is uploaded. By default 5.
     pub log_every_seconds: u16,
+    /// How often changed pages are uploaded. By default 24.
     pub page_set_every_hours: u16,
+    /// Or after so much log, if that comes first. By default 2048.
     pub page_set_after_mib: u32,
+    /// The rate of a page set's upload, and of scrubbing. By default 64.
     pub mib_per_second: u32,
+    /// How often all of the archive is read back. By default 30.
     pub scrub_every_days: u16,
 }
 

@@ -17,6 +17,7 @@ const HINT: &str =
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Auth {
+    /// Accounts that may log in as any other.
     pub master_users: Vec<Address>,
     /// Webmail hosts, which may name their clients.
     pub trusted_networks: Vec<Network>,
@@ -34,7 +35,9 @@ pub struct Auth {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Sasl {
+    /// Where Postfix asks about logins.
     pub listen: SocketAddr,
+    /// Who may ask. By default, this host.
     #[serde(default = "loopback")]
     pub networks: Vec<Network>,
     /// The protocol has no TLS, so this must be set for any address but loopback.

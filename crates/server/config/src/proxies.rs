@@ -8,7 +8,9 @@ use super::Network;
 #[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Proxies {
+    /// Your load balancers. Their connections must begin with a PROXY header.
     pub imap_proxies: Vec<Network>,
+    /// The same for LMTP.
     pub lmtp_proxies: Vec<Network>,
 }
 

@@ -39,11 +39,16 @@ struct Mistake {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    /// This node's `id` among `[[nodes]]`.
     node: Spanned<u32>,
+    /// All that the node stores.
     data_dir: Spanned<PathBuf>,
+    /// The page cache, which all the copies on this node share.
     cache_mib: Option<Spanned<u64>>,
+    /// Lets `candor fault` make this node's disks lie. For tests only.
     #[serde(default)]
     faulty_disks: bool,
+    /// Lets the node run on ZFS, NFS, FUSE or tmpfs, where a lost write can go unnoticed.
     allow_unconfirmed_reads: Option<bool>,
     listen: ListenTable,
     tls: Option<Spanned<TlsTable>>,
@@ -70,38 +75,58 @@ struct Document {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ListenTable {
+    /// IMAP, with STARTTLS.
     imap: Spanned<SocketAddr>,
+    /// IMAP with TLS from the first byte.
     imaps: Option<Spanned<SocketAddr>>,
+    /// ManageSieve.
     sieve: Option<Spanned<SocketAddr>>,
+    /// Deliveries.
     lmtp: Spanned<SocketAddr>,
+    /// The admin API and the metrics.
     admin: Spanned<SocketAddr>,
+    /// Links from the other nodes.
     peer: Spanned<SocketAddr>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LimitsTable {
+    /// From 1 KiB to 1 GiB.
     max_message_bytes: Option<Spanned<u64>>,
+    /// To this node, at once.
     imap_connections: Option<Spanned<u64>>,
+    /// To this node, at once.
     lmtp_connections: Option<Spanned<u64>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ClusterTable {
+    /// Fixed once the cluster has started.
     id: Spanned<String>,
+    /// How many the cluster began with. Fixed: `candor database grow` adds more.
     databases: Spanned<u32>,
+    /// Each copy's log ring. Fixed.
     log_mib: Spanned<u64>,
+    /// The racks of the first nodes, by number. Fixed.
     #[serde(default)]
     first_racks: FirstRacks,
+    /// The key of the checksums. No stored mail opens without it, so keep a copy.
     storage_secret: Option<Spanned<String>>,
+    /// What nodes prove to each other that they know.
     peer_secret: Spanned<String>,
+    /// This node's own token for the admin API.
     admin_token: Spanned<String>,
+    /// Each node's token, and the operator's as 0.
     #[serde(default)]
     token_hashes: BTreeSet<TokenHash>,
+    /// Also accepted from peers, while `peer_secret` is being changed.
     #[serde(default)]
     other_peer_secrets: Vec<Spanned<String>>,
+    /// This node's private key for its links.
     link_key: Option<Spanned<String>>,
+    /// Each node's public key.
     #[serde(default)]
     link_public_keys: BTreeSet<PublicLinkKey>,
 }
@@ -109,20 +134,30 @@ struct ClusterTable {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CoordinatorTable {
+    /// The URLs of etcd's members.
     etcd: Option<Spanned<Vec<Spanned<String>>>>,
+    /// The CA of their certificates.
     etcd_ca: Option<PathBuf>,
+    /// This node's certificate for etcd, if that asks for one.
     etcd_certificate: Option<PathBuf>,
+    /// Its key.
     etcd_key: Option<PathBuf>,
+    /// Instead of `etcd`, the address of `candor dev`'s own coordinator.
     built_in: Option<Spanned<String>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NodeTable {
+    /// No number is used twice.
     id: Spanned<u32>,
+    /// Where other nodes reach it, as `host:port`.
     peer: Spanned<String>,
+    /// Where commands reach it, as `host:port`.
     admin: Spanned<String>,
+    /// Without one, the node is a rack of its own.
     rack: Option<Spanned<String>>,
+    /// It joined after the cluster was made.
     #[serde(default)]
     added: bool,
 }

@@ -16,12 +16,19 @@ const KEPT_LOG_PERCENT: RangeInclusive<u64> = 1..=90;
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RepairTable {
+    /// Repairs from a peer's page of the same version. Switch a source off only to test the others.
     pub exact_patches: Option<bool>,
+    /// Repairs from a peer's newer page.
     pub newer_patches: Option<bool>,
+    /// Repairs by rolling an older page forward along the log.
     pub log_rebuilds: Option<bool>,
+    /// Holds background repair back whenever it would delay mail.
     pub paced: Option<bool>,
+    /// How fast the scrubber reads each disk. 0 stops it.
     pub scrub_mib_per_second: Option<u64>,
+    /// A pass over a copy starts no sooner than this after the last began.
     pub scrub_every_seconds: Option<u64>,
+    /// The share of the disk for log that is kept while a copy is not sound. From 1 to 90.
     pub kept_log_percent: Option<u64>,
 }
 

@@ -147,10 +147,15 @@ impl fmt::Display for Network {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct TlsTable {
+    /// For the mail protocols, in PEM. All these files are read again when they change.
     mail_certificate: Option<PathBuf>,
+    /// Its key.
     mail_key: Option<PathBuf>,
+    /// The cluster's CA.
     ca: Option<PathBuf>,
+    /// For peers and the admin API. `candor certify` renews it.
     node_certificate: Option<PathBuf>,
+    /// Its key.
     node_key: Option<PathBuf>,
 }
 

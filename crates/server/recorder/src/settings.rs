@@ -14,14 +14,14 @@ const MIN_SECRET_BYTES: usize = 16;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Writes each event to the node's log, as a line of JSON.
+    /// Writes each event to the node's log, as a line of JSON. On by default.
     pub log: bool,
     /// The most that the history takes of the data folder, up to 16384, and never over 1% of its
-    /// disk. 0 keeps none.
+    /// disk. 0 keeps none. By default 1024.
     pub history_mib: u64,
-    /// No event stays in the history for longer.
+    /// No event stays in the history for longer. By default 30.
     pub history_days: u64,
-    /// How often the node saves the days of its users' logins with their accounts.
+    /// How often the days of users' logins are saved with their accounts. By default 300.
     pub save_logins_every_seconds: u64,
     /// Sends events to a web server.
     pub webhook: Option<WebhookSettings>,

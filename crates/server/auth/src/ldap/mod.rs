@@ -42,7 +42,9 @@ const MAX_IDLE: Duration = Duration::from_secs(60);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
+    /// The servers, as `ldaps://` or `ldap://`.
     pub urls: Vec<String>,
+    /// The CA of their certificates. Without it, the system's.
     pub ca: Option<PathBuf>,
     /// Otherwise `ldap://` uses STARTTLS.
     // Reaches a directory that has no TLS. Off, since each password would cross the network in the
@@ -53,8 +55,10 @@ pub struct Settings {
     /// For the search. Empty is anonymous.
     #[serde(default)]
     pub bind_dn: String,
+    /// That of `bind_dn`.
     #[serde(default)]
     pub bind_password: String,
+    /// Where the search begins.
     pub base: String,
     /// `%u` is the address, `%n` its user and `%d` its domain.
     #[serde(default = "default_filter")]

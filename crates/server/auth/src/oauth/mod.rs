@@ -26,14 +26,19 @@ const CLOCK_LEEWAY_SECONDS: u64 = 5;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
+    /// What a token's `iss` must be.
     pub issuer: String,
+    /// What its `aud` must have.
     pub audience: String,
     /// Either this or `keys_file`.
     pub keys_url: Option<String>,
+    /// The issuer's keys, as a JWK set.
     pub keys_file: Option<PathBuf>,
+    /// The CA of `keys_url`. Without it, the system's.
     pub ca: Option<PathBuf>,
     /// One that every token must have.
     pub scope: Option<String>,
+    /// The claim with the account's address. By default `email`.
     #[serde(default = "default_address_claim")]
     pub address_claim: String,
 }
