@@ -112,6 +112,13 @@ impl Handle {
         })?)
     }
 
+    pub fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE;
+        Ok(retry_on_intr(|| {
+            rustix::fs::fallocate(&self.file, flags, bytes.start, bytes.end - bytes.start)
+        })?)
+    }
+
     /// Returns how many bytes lay inside the file. What follows them in the buffers is undefined.
     pub fn read(&self, offset: u64, into: &mut [Buffer]) -> io::Result<usize> {
         let end = offset + into.iter().map(|buffer| buffer.len() as u64).sum::<u64>();

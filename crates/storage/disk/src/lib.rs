@@ -15,6 +15,7 @@ mod page_cache;
 mod request;
 mod shortcut;
 mod space;
+mod sparse;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use page_cache::ReadPath;
 pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
+pub use sparse::SPARSE_MARK;
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///

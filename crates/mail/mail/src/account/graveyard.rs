@@ -12,6 +12,7 @@
 //! 21 and 22      see `outbox::schedule`
 //! 30             see `folder::conversion`
 //! 31 and 32      see `tails::worklist`
+//! 33             see `returned_pages`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

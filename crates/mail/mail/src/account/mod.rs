@@ -10,6 +10,7 @@ pub(crate) mod graveyard;
 mod last_login;
 pub(crate) mod limits;
 pub(crate) mod mailbox;
+pub(crate) mod returned_pages;
 pub(crate) mod scripts;
 pub(crate) mod sendings;
 pub(crate) mod stamping;

@@ -3,6 +3,7 @@
 //! A deleted account's pages are blanked as they are freed. All others are left to a *round* over
 //! the free pages every few hours, since new mail takes most of them before that. Nothing of this is
 //! stored: whatever one active had left to do, the next finds in its first round.
+//! Free pages that the database can spare go back to the file system on the way.
 
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use candor_store::{JobId, PageId, Position};
 use candor_tree::space::erase;
 use roaring::RoaringBitmap;
 
+use crate::account::returned_pages::give_back;
 use crate::job::Result;
 
 /// 4 MiB a second. A round over 200 GB of free pages then takes 14 hours.
@@ -85,7 +87,10 @@ impl Eraser {
         self.next_step = served + STEP_EVERY;
         if !self.freed.is_empty() {
             let batch = first_pages(&self.freed);
-            replica.write(job, |pages| erase::blank(pages, &batch))?;
+            replica.write(job, |pages| {
+                erase::blank(pages, &batch)?;
+                give_back(pages, &batch)
+            })?;
         } else if let Some(round) = &mut self.round {
             match &round.groups {
                 None => {
@@ -94,8 +99,10 @@ impl Eraser {
                 }
                 Some(_) if !round.to_read.is_empty() => {
                     let batch = first_pages(&round.to_read);
-                    let blank =
-                        replica.write(job, |pages| erase::blank_if_needed(pages, &batch))?;
+                    let blank = replica.write(job, |pages| {
+                        let blank = erase::blank_if_needed(pages, &batch)?;
+                        give_back(pages, &batch).map(|()| blank)
+                    })?;
                     self.blank.extend(blank.into_iter().map(|page| page.0));
                 }
                 Some(groups) if let Some(&group) = groups.last() => {

@@ -11,7 +11,7 @@ use super::converter::Converter;
 use super::eraser::Eraser;
 use super::packer::Packer;
 use super::{Clock, Database, Output};
-use crate::account::graveyard;
+use crate::account::{graveyard, returned_pages};
 use crate::folder::conversion;
 use crate::folder::recent::Saving;
 use crate::job::Stop;
@@ -240,6 +240,9 @@ impl Database {
                 self.upkeep.converter.is_under_way = walk.is_some();
             }
             (self.upkeep.packer).look_at_lists(pages, self.served.elapsed())?;
+            if returned_pages::take_back(pages)? == Progress::More {
+                return Ok((Progress::More, Vec::new()));
+            }
             let frees_accounts = graveyard::has_graves(pages)?;
             let mut pages = FreeWatcher::new(pages);
             let progress = request::tidy(&mut pages, time, &is_held)?;

@@ -24,7 +24,7 @@ use candor_tree::value::{self, Value};
 use candor_tree::{KeyRange, Tree, space};
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, graveyard};
+use crate::account::{directory, graveyard, returned_pages};
 use crate::job::{Result, Stop};
 use crate::quarantine::ledger;
 use crate::request::receipts;
@@ -106,6 +106,13 @@ fn check_ownership(pages: &mut dyn ReadPages, trees: &[Tree], leaks: Leaks) -> R
                 owned.extend(Value::new(tree, key).pages_of_chunk(entry));
             }
         }
+    }
+    for key in all_keys(
+        pages,
+        graveyard::TREE,
+        KeyRange::prefix(&[returned_pages::RUN]),
+    )? {
+        owned.extend(returned_pages::run_at(pages, &key)?.pages());
     }
     owned.sort_unstable();
     let shared = owned.windows(2).find(|pair| pair[0] == pair[1]);

@@ -9,7 +9,7 @@ use candor_store::{Interrupt, PageId, Payload, ReadPages, WritePages};
 use candor_tree::{Tree, space};
 
 use crate::Owner;
-use crate::account::directory;
+use crate::account::{directory, returned_pages};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::quarantine::owners::is_damaged;
@@ -64,7 +64,7 @@ pub(crate) fn save(pages: &mut dyn WritePages, page: PageId, owner: Option<&Owne
 }
 
 /// Returns those of the `lost` pages that are sound now. A page that holds nothing of value is made
-/// so: a free one, and the ledger's own root, whose entries can be written again.
+/// so: a free or returned one, and the ledger's own root, whose entries can be written again.
 pub(crate) fn recheck(pages: &mut dyn WritePages, lost: &[PageId]) -> Result<Vec<PageId>> {
     lost.iter().for_each(|&page| pages.prefetch(page));
     let mut sound = Vec::new();
@@ -72,7 +72,8 @@ pub(crate) fn recheck(pages: &mut dyn WritePages, lost: &[PageId]) -> Result<Vec
         if is_damaged(pages, page)? {
             let is_allocated = space::is_allocated(pages, page).map_err(Stop::from);
             let is_free = !space::is_reserved(page) && unless_damaged(is_allocated)? == Some(false);
-            if !is_free && page != TREE.root() {
+            let is_returned = unless_damaged(returned_pages::contains(pages, page))? == Some(true);
+            if !is_free && !is_returned && page != TREE.root() {
                 continue;
             }
             pages.overwrite(page)?;

@@ -5,7 +5,7 @@ use candor_store::{Interrupt, PAYLOAD_BYTES, PageId, Payload, ReadPages, WritePa
 use super::bitmap::Bitmap;
 use super::summary::{Group, Summary};
 use super::{is_bitmap, is_reserved, read_bitmap};
-use crate::error::TreeError;
+use crate::error::{TreeError, malformed};
 
 type Result<T, E = TreeError> = std::result::Result<T, E>;
 
@@ -43,7 +43,19 @@ pub fn blank_if_needed(pages: &mut dyn WritePages, candidates: &[PageId]) -> Res
     Ok(free)
 }
 
-fn only_free(pages: &mut dyn ReadPages, candidates: &[PageId]) -> Result<Vec<PageId>> {
+/// Allocates a page that [`only_free`] has just given.
+pub fn allocate_at(pages: &mut dyn WritePages, page: PageId) -> Result<()> {
+    let (group, bit) = Group::of(page.0);
+    let bitmap = Bitmap::of_mut(pages.edit(group.bitmap_page())?);
+    assert!(bitmap.is_free(bit), "page {page} is free");
+    bitmap.flip(bit..bit + 1);
+    let free = &mut Summary::edit(pages)?.group_mut(group).free;
+    let wrong = || malformed(group.bitmap_page(), "the bitmap contradicts the summary");
+    free.set(free.get().checked_sub(1).ok_or_else(wrong)?);
+    Ok(())
+}
+
+pub fn only_free(pages: &mut dyn ReadPages, candidates: &[PageId]) -> Result<Vec<PageId>> {
     let mut free = Vec::new();
     for &page in candidates.iter().filter(|&&page| !is_reserved(page)) {
         let (group, bit) = Group::of(page.0);

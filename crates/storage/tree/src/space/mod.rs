@@ -18,7 +18,7 @@ use summary::{FIRST_ALLOCATABLE, Group, Summary};
 pub use summary::{GROUP_PAGES, MAX_PAGES, SUMMARY_PAGE};
 
 /// Once one page in this many is free, a broken-up body is better than a longer file.
-const FRAGMENT_SHARE: u32 = 16;
+pub const FRAGMENT_SHARE: u32 = 16;
 
 /// So it is when the disk has less room than this.
 const AMPLE_GROWTH_BYTES: u64 = 256 << 20;

@@ -5,6 +5,7 @@ mod outbox;
 mod recent;
 mod renewal;
 mod repairing;
+mod returned_pages;
 mod summaries;
 mod tails;
 mod uploads;

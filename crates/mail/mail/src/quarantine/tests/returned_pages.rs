@@ -1,0 +1,62 @@
+//! Pages whose space has gone back to the file system.
+
+use candor_disk::{BLOCK_BYTES, SPARSE_MARK};
+
+use super::*;
+
+const MESSAGES: usize = 80;
+
+fn fill(trio: &mut Trio, who: &str) {
+    for _ in 0..MESSAGES {
+        trio.change(who, append(message(500_000))).unwrap();
+        trio.run_for(SECOND / 10);
+    }
+}
+
+/// Ann's 40 MB have been deleted.
+fn emptied(level: u64) -> Trio {
+    let mut trio = Trio::new();
+    trio.set_level(level);
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    fill(&mut trio, ANN);
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.run_for(20 * SECOND);
+    trio
+}
+
+/// With the number of all pages.
+fn returned(trio: &mut Trio) -> (Vec<PageId>, u32) {
+    trio.restart();
+    let count = trio.active().replica().store().page_count();
+    let is_marked = |&page: &PageId| trio.read_page(page)[..BLOCK_BYTES].ends_with(SPARSE_MARK);
+    ((0..count).map(PageId).filter(is_marked).collect(), count)
+}
+
+#[test]
+fn none_is_returned_below_level_4() {
+    assert_eq!(returned(&mut emptied(3)).0, []);
+}
+
+#[test]
+fn losing_one_costs_nothing_and_new_mail_takes_them_all_before_the_file_grows() {
+    let mut trio = emptied(4);
+    let (pages, count) = returned(&mut trio);
+    assert!((1100..1400).contains(&pages.len()), "{}", pages.len());
+
+    trio.lose(&[pages[70]]);
+    trio.scrubs = true;
+    trio.run_until(|trio| trio.pending_pages() > 0);
+    trio.run_until(|trio| {
+        assert!(trio.owners().iter().all(Option::is_none));
+        trio.pending_pages() == 0
+    });
+    trio.scrubs = false;
+
+    fill(&mut trio, BOB);
+    let (pages, new_count) = returned(&mut trio);
+    assert!(
+        pages.is_empty() && new_count < count + count / 10,
+        "{new_count}"
+    );
+    assert_eq!(trio.messages(BOB), MESSAGES as u64);
+}

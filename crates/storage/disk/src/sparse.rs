@@ -1,0 +1,44 @@
+//! Buffers that ask to take only one block of a page file. They read back like any other.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::handle::Handle;
+use crate::{BLOCK_BYTES, Buffer, FileId, FileKind};
+
+/// A buffer is *sparse* if its first block ends with this, and all that follows is zeros.
+pub const SPARSE_MARK: &[u8] = b"the rest of this page is a hole.";
+
+pub(crate) fn is_sparse(file: FileId, buffer: &Buffer) -> bool {
+    let Some((first, rest)) = buffer.split_at_checked(BLOCK_BYTES) else {
+        return false;
+    };
+    file.kind == FileKind::Pages
+        && first.ends_with(SPARSE_MARK)
+        && !rest.is_empty()
+        && rest.iter().all(|&byte| byte == 0)
+}
+
+/// A crash in between leaves a torn buffer, as in any write.
+pub(crate) fn write(
+    handle: &Handle,
+    file: FileId,
+    mut offset: u64,
+    from: &[Arc<Buffer>],
+) -> io::Result<()> {
+    for run in from.chunk_by(|a, b| !is_sparse(file, a) && !is_sparse(file, b)) {
+        let end = offset + run.iter().map(|it| it.len() as u64).sum::<u64>();
+        let hole = offset + BLOCK_BYTES as u64..end;
+        if !is_sparse(file, &run[0]) {
+            handle.write(offset, run)?;
+        } else if end <= handle.length()? && handle.punch_hole(hole.clone()).is_ok() {
+            handle.write(offset, &[Arc::new(Buffer::padded(&run[0][..BLOCK_BYTES]))])?;
+        } else {
+            // Only a write makes the file longer. Some file systems have no holes.
+            handle.write(offset, run)?;
+            _ = handle.punch_hole(hole);
+        }
+        offset = end;
+    }
+    Ok(())
+}
