@@ -33,7 +33,10 @@ pub(crate) fn step(pages: &mut WriteMeter, owner: &Address, tree: Tree) -> Resul
         0 => pack_new_tails(pages, tree, &mut stream)?,
         _ => Progress::More,
     };
-    records::insert(pages, tree, STREAM, &stream).map(|()| progress)
+    records::insert(pages, tree, STREAM, &stream)?;
+    // Or the next delivery would find it full.
+    tree.spill_head(pages)?;
+    Ok(progress)
 }
 
 /// Moves what else its page holds, and frees that.

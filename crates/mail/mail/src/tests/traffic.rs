@@ -9,6 +9,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::support::*;
+use crate::job::meter::Meter;
+use crate::tails::worklist::Worklist;
 use crate::*;
 
 /// What a message of 75 kB is packed to.
@@ -64,18 +66,39 @@ struct Traffic {
 
 impl Traffic {
     fn add(&mut self, lone: &mut Lone, change: Change) {
-        let (now, start) = (lone.time(), lone.store.end().position);
+        let now = lone.time();
         let call = lone.new_call(ANN, Operation::Change(change.clone()));
+        self.add_job(lone, |pages| {
+            request::change(pages, &call, &change, now, Stride::USUAL, false)
+                .map(|it| _ = it.unwrap())
+        });
+    }
+
+    fn add_packing(&mut self, lone: &mut Lone) {
+        while let Some(address) = lone.read(|it| Worklist::Soon.next(it, None)).unwrap() {
+            self.add_job(lone, |pages| {
+                Worklist::Soon
+                    .step(&mut Meter::new(pages), &address)
+                    .map(drop)
+            });
+        }
+    }
+
+    fn add_job(&mut self, lone: &mut Lone, job: impl Fn(&mut dyn WritePages) -> job::Result<()>) {
+        let start = lone.store.end().position;
         let watched = lone.write(|pages| {
             let (read, fresh) = Default::default();
             let mut pages = Watched { pages, read, fresh };
-            request::change(&mut pages, &call, &change, now, Stride::USUAL, false)?.unwrap();
+            job(&mut pages)?;
             Ok((pages.read, pages.fresh))
         });
         let (read, fresh) = watched.unwrap();
         let is_changed = |page: &&PageId| lone.store.version(**page).position >= start;
         let edited = read.iter().filter(is_changed).count();
-        let written = read.union(&fresh).filter(is_changed).count();
+        let mut written = Vec::from_iter(read.union(&fresh).filter(is_changed).copied());
+        // On a busy database, a page that is freed gets new mail before it is written.
+        written.retain(|&page| lone.read(|it| Ok(space::is_allocated(it, page)?)).unwrap());
+        let written = written.len();
         let log_bytes = lone.store.end().position - start;
         self.pages_read += read.len();
         self.pages_written += written;
@@ -137,4 +160,30 @@ fn a_delivery_and_a_flag_change_little_more_than_one_page_of_the_index() {
         let [delivery, new, old] = kilobytes(count);
         assert!(delivery <= 650 && new <= 160 && old <= 240);
     }
+}
+
+/// Of a delivery, and of packing its tail later. The bodies' lengths differ by up to `spread_bytes`.
+fn kilobytes_with_packing(level: u64, spread_bytes: usize) -> [u64; 2] {
+    let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    (0..2000).for_each(|_| _ = lone.must(ANN, mail(3000)));
+    lone.tidy();
+    let [mut delivery, mut packing] = <[Traffic; 2]>::default();
+    for _ in 0..ROUNDS {
+        let bytes = PACKED_BYTES - spread_bytes / 2 + random.random_range(0..=spread_bytes);
+        delivery.add(&mut lone, mail(bytes));
+        packing.add_packing(&mut lone);
+    }
+    println!("at level {level}, with lengths {spread_bytes} apart:");
+    [
+        delivery.mean_kilobytes("deliver 75 kB"),
+        packing.mean_kilobytes("pack its tail"),
+    ]
+}
+
+#[test]
+fn packing_leaves_a_delivery_as_it_was_and_costs_a_quarter_of_one() {
+    assert!(kilobytes_with_packing(4, 0)[0] <= 650);
+    let [[before, _], [after, packing]] = [3, 4].map(|it| kilobytes_with_packing(it, PAGE_BYTES));
+    assert!(after <= before + 5 && packing <= after / 4 + 10);
 }

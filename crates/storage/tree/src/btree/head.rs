@@ -24,6 +24,7 @@ use crate::space;
 const PINNED_BYTES: usize = CAPACITY / 8;
 /// A spill ends when no more than this is left.
 const SPILLED_TO_BYTES: usize = CAPACITY / 2;
+const SPILLED_EARLY_TO_BYTES: usize = CAPACITY / 3;
 /// Bounds the log of one put.
 const MAX_SPILLED_LEAVES: usize = 8;
 /// A tree with no more than this becomes one leaf again.
@@ -65,6 +66,16 @@ impl Tree {
         fill(pages, self.root, entries)
     }
 
+    /// Makes room in the head now, so that the next puts need not.
+    pub fn spill_head(self, pages: &mut (impl WritePages + ?Sized)) -> Result<()> {
+        match self.head(pages)? {
+            Some(head) if head.read(pages)?.used_bytes() > SPILLED_EARLY_TO_BYTES => {
+                head.spill(pages, SPILLED_EARLY_TO_BYTES)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn head(self, pages: &mut (impl ReadPages + ?Sized)) -> Result<Option<Head>> {
         let root = Node::read(pages, self.root)?;
         if !root.is_head() {
@@ -92,7 +103,7 @@ impl Head {
         if self.take_in(pages, entry)? {
             return Ok(());
         }
-        self.spill(pages)?;
+        self.spill(pages, SPILLED_TO_BYTES)?;
         match self.take_in(pages, entry)? {
             true => Ok(()),
             false => self.base.put_in_leaf(pages, entry),
@@ -122,7 +133,7 @@ impl Head {
     }
 
     /// Moves the largest batches to their leaves. One whose leaf is damaged stays.
-    fn spill(self, pages: &mut (impl WritePages + ?Sized)) -> Result<()> {
+    fn spill(self, pages: &mut (impl WritePages + ?Sized), to_bytes: usize) -> Result<()> {
         let payload = *self.read(pages)?.payload();
         let node = Node::open(self.page, &payload)?;
         let entries = node.entries().collect::<Result<Vec<_>>>()?;
@@ -131,7 +142,7 @@ impl Head {
         batches.truncate(MAX_SPILLED_LEAVES);
         let mut left_bytes = node.used_bytes();
         batches.retain(|batch| {
-            let is_needed = left_bytes > SPILLED_TO_BYTES;
+            let is_needed = left_bytes > to_bytes;
             left_bytes = left_bytes.saturating_sub(batch.bytes);
             is_needed
         });
