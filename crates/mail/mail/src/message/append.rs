@@ -55,7 +55,10 @@ impl Mailbox<'_> {
     ) -> Result<Entry> {
         self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
         stored::create(pages, self.tree()?, self.header.last_stored, message)?;
-        worklist::note_stored(pages, self.address, self.header.last_stored)?;
+        if level::allows(pages, worklist::TAILS_LEVEL)? {
+            let meter = &mut crate::job::meter::Meter::new(pages);
+            _ = crate::tails::packing::step(meter, self.address, self.tree()?)?;
+        }
         Ok(Entry {
             modseq,
             flags,
