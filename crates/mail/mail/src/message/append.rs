@@ -55,10 +55,7 @@ impl Mailbox<'_> {
     ) -> Result<Entry> {
         self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
         stored::create(pages, self.tree()?, self.header.last_stored, message)?;
-        if level::allows(pages, worklist::TAILS_LEVEL)? {
-            let meter = &mut crate::job::meter::Meter::new(pages);
-            _ = crate::tails::packing::step(meter, self.address, self.tree()?)?;
-        }
+        worklist::note_stored(pages, self.address, self.header.last_stored)?;
         Ok(Entry {
             modseq,
             flags,

@@ -34,6 +34,8 @@ pub(crate) fn step(pages: &mut WriteMeter, owner: &Address, tree: Tree) -> Resul
         _ => Progress::More,
     };
     records::insert(pages, tree, STREAM, &stream)?;
+    // Or the next delivery would find it full.
+    tree.spill_head(pages)?;
     Ok(progress)
 }
 

@@ -183,7 +183,7 @@ fn kilobytes_with_packing(level: u64, spread_bytes: usize) -> [u64; 2] {
 
 #[test]
 fn packing_leaves_a_delivery_as_it_was_and_costs_a_quarter_of_one() {
-    assert!(kilobytes_with_packing(4, 0)[0] <= 850);
+    assert!(kilobytes_with_packing(4, 0)[0] <= 650);
     let [[before, _], [after, packing]] = [3, 4].map(|it| kilobytes_with_packing(it, PAGE_BYTES));
     assert!(after <= before + 5 && packing <= after / 4 + 10);
 }
