@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use candor_store::ReadPages;
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Tree};
@@ -10,6 +11,7 @@ use super::{Drafts, all_keys};
 use crate::UploadId;
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
+use crate::message::copies;
 use crate::schema::keys::{self, Part};
 use crate::schema::{Entry, StoredId, StoredMessage, Task, records};
 
@@ -40,6 +42,19 @@ pub(super) fn check(
         let is_chunk = keys::value_of(&key).is_some();
         ensure!(is_used || is_chunk, "a body is in some folder", key);
     }
+    for key in all_keys(pages, tree, keys::every::copy_counts())? {
+        let first = u64::from_be_bytes(keys::parse_id(&key[1..])?) * keys::COPY_CHUNK_IDS;
+        for (count, id) in records::require::<Bytes>(pages, tree, &key)?
+            .into_iter()
+            .zip(first..)
+        {
+            ensure!(
+                count == 0 || by_stored.contains_key(&id),
+                "a counted copy exists",
+                id
+            );
+        }
+    }
 
     let mut counted = BTreeMap::new();
     for key in all_keys(pages, tree, KeyRange::prefix(keys::UPLOADS))? {
@@ -64,7 +79,16 @@ fn check_stored(
     entries: &[&Entry],
 ) -> Result<Option<UploadId>> {
     let stored: StoredMessage = records::require(pages, tree, &keys::stored(id, Part::Record))?;
-    let counts = (stored.references, entries.len() as u64);
+    let copies = u64::from(copies::of(pages, tree, id)?);
+    ensure!(
+        stored.references > 0,
+        "a record keeps the last reference",
+        id.0
+    );
+    let counts = (
+        stored.references.saturating_add(copies),
+        entries.len() as u64,
+    );
     ensure!(
         counts.0 == counts.1,
         "a body counts its entries",

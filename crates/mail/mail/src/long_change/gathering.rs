@@ -6,6 +6,7 @@ use candor_tree::{Finder, Tree};
 
 use crate::job::misses::Misses;
 use crate::job::{Result, Stop, Stride};
+use crate::message::copies;
 use crate::schema::keys::{self, Part};
 use crate::schema::{Entry, FlagChunk, records};
 use crate::{FolderId, Uid};
@@ -50,7 +51,9 @@ pub(crate) fn after_miss<T>(
         }
         from = uid.saturating_add(1);
         let entry = records::get_near(&mut pages, &mut entries, &keys::entry(folder, Uid(uid)));
-        if let (Ok(Some(Entry { stored: id, .. })), Needs::EntryAndRecord) = (entry, needs) {
+        if let (Ok(Some(Entry { stored: id, .. })), Needs::EntryAndRecord) = (entry, needs)
+            && matches!(copies::of(&mut pages, tree, id), Ok(0))
+        {
             _ = stored.get(&mut pages, &keys::stored(id, Part::Record), |_| ());
         }
     }

@@ -8,6 +8,7 @@ use candor_tree::value::{self, Value};
 use crate::job::meter::WriteMeter;
 use crate::job::stop::increase;
 use crate::job::{Result, Stop};
+use crate::message::copies::{self, Counted};
 use crate::message::stored;
 use crate::schema::keys::{self, Part};
 use crate::schema::{StoredId, StoredMessage, records};
@@ -32,7 +33,7 @@ impl Met {
 
 /// Like [`stored::share`], as far as the meter allows. Returns for how many, which is not none.
 pub(crate) fn share(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> Result<usize> {
-    each_scan(pages, tree, ids, |pages, scanned| {
+    each_scan(pages, tree, ids, copies::add, |pages, scanned| {
         scanned.into_iter().try_for_each(|met| match met.record {
             Some(mut record) => {
                 record.references = increase(record.references, 1)?;
@@ -45,7 +46,7 @@ pub(crate) fn share(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> Res
 
 /// The same for [`stored::release`].
 pub(crate) fn release(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> Result<usize> {
-    each_scan(pages, tree, ids, |pages, mut scanned| {
+    each_scan(pages, tree, ids, copies::take, |pages, mut scanned| {
         let go_together = |a: &Met, b: &Met| a.is_last_reference() && b.is_last_reference();
         for alike in scanned.chunk_by_mut(go_together) {
             let (first, last) = (alike[0].id, alike[alike.len() - 1].id);
@@ -61,7 +62,7 @@ pub(crate) fn release(pages: &mut WriteMeter, tree: Tree, ids: &[StoredId]) -> R
                     record.references -= 1;
                     rewrite(pages, tree, first, record)?;
                 }
-                _ => stored::release(pages, tree, first)?,
+                _ => stored::release_in_record(pages, tree, first)?,
             }
         }
         Ok(())
@@ -72,14 +73,26 @@ fn each_scan(
     pages: &mut WriteMeter,
     tree: Tree,
     ids: &[StoredId],
+    count: fn(&mut dyn WritePages, Tree, &[StoredId]) -> Result<Counted>,
     change: impl Fn(&mut dyn WritePages, Vec<Met>) -> Result<()>,
 ) -> Result<usize> {
-    let adjacent = ids.chunk_by(|a, b| a.0.checked_add(1) == Some(b.0));
-    let mut done = 0;
-    for ids in adjacent.flat_map(|ids| ids.chunks(MAX_SCANNED)) {
-        let scanned = scan(pages, tree, ids)?;
-        change(pages, scanned)?;
-        done += ids.len();
+    let (mut done, mut left_to_records) = (0, 0);
+    while done < ids.len() {
+        if done < left_to_records {
+            let next = &ids[done..left_to_records.min(done + MAX_SCANNED)];
+            let mut runs = next.chunk_by(|a, b| a.0.checked_add(1) == Some(b.0));
+            let scanned = scan(pages, tree, runs.next().expect("an id is left"))?;
+            done += scanned.len();
+            change(pages, scanned)?;
+        } else {
+            match count(pages, tree, &ids[done..])? {
+                Counted::Here(counted) => done += counted,
+                Counted::InRecords(others) => {
+                    left_to_records = done + others;
+                    continue;
+                }
+            }
+        }
         if pages.is_spent() {
             break;
         }

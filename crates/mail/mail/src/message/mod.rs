@@ -2,6 +2,7 @@
 
 pub(crate) mod adjacent;
 pub(crate) mod append;
+pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod filing;
 pub(crate) mod flags;

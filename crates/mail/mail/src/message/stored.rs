@@ -11,6 +11,7 @@ use candor_tree::{Finder, Tree};
 
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
+use crate::message::copies::{self, Counted};
 use crate::message::uploads;
 use crate::schema::keys::{self, Part};
 use crate::schema::{Entry, StoredId, StoredMessage, records};
@@ -46,8 +47,19 @@ pub(crate) fn share(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Res
     records::put(pages, tree, &key, &stored)
 }
 
-/// With the last reference, values of one chunk are freed. Longer ones are left to be reclaimed.
 pub(crate) fn release(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Result<()> {
+    match copies::take(pages, tree, &[id])? {
+        Counted::Here(_) => Ok(()),
+        Counted::InRecords(_) => release_in_record(pages, tree, id),
+    }
+}
+
+/// With the last reference, values of one chunk are freed. Longer ones are left to be reclaimed.
+pub(super) fn release_in_record(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: StoredId,
+) -> Result<()> {
     let key = keys::stored(id, Part::Record);
     let mut stored: StoredMessage = records::require(pages, tree, &key)?;
     stored.references = reduce(stored.references, 1)?;

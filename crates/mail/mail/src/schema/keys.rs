@@ -15,6 +15,7 @@
 //! 6, 2, folder u32, group u32        ChunkGroup
 //! 6, 3, folder u32, chunk u32        FlagChunk
 //! 6, 4                               Holding: the folders of the long change
+//! 6, 9, chunk u64                    the copies of stored messages, a byte for each
 //! 7, folder u32, modseq u64, uid u32 (empty) each message by its last change, unless there are runs
 //! 8, folder u32, uid u32             Entry
 //! 9, stored id u64, 0                StoredMessage
@@ -57,6 +58,8 @@ pub(crate) const ADVANCE: &[u8] = &[6, 1];
 const CHUNK_GROUP: &[u8] = &[6, 2];
 const FLAG_CHUNK: &[u8] = &[6, 3];
 pub(crate) const HOLDING: &[u8] = &[6, 4];
+const COPY_COUNTS: &[u8] = &[6, 9];
+pub(crate) const COPY_CHUNK_IDS: u64 = 256;
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
@@ -224,6 +227,10 @@ pub(crate) fn stored(id: StoredId, part: Part) -> Key {
     join(&[&[STORED], &id.0.to_be_bytes()[..], &[part as u8]])
 }
 
+pub(crate) fn copy_counts(id: StoredId) -> Key {
+    join(&[COPY_COUNTS, &(id.0 / COPY_CHUNK_IDS).to_be_bytes()])
+}
+
 /// All the keys of these stored messages and those between them.
 pub(crate) fn stored_range(first: StoredId, last: StoredId) -> KeyRange {
     let end = join(&[&[STORED], &last.0.to_be_bytes()[..], &[u8::MAX]]);
@@ -236,6 +243,10 @@ pub(crate) mod every {
 
     pub fn folder() -> KeyRange {
         KeyRange::prefix(&[super::FOLDER])
+    }
+
+    pub fn copy_counts() -> KeyRange {
+        KeyRange::prefix(super::COPY_COUNTS)
     }
 
     pub fn stored() -> KeyRange {

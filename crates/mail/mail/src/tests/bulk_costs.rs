@@ -79,6 +79,9 @@ fn a_store_of_a_whole_folder_is_one_step_and_other_steps_gather_their_misses() {
     for cost in &all[2..] {
         assert!(cost.attempts <= 3 * cost.steps + 20, "{cost:?}");
     }
+    for cost in all[2..4].iter().filter(|_| level >= 4) {
+        assert!(cost.steps <= u64::from(messages / 1500 + 2), "{cost:?}");
+    }
     let flag = &all[0];
     assert!(
         flag.steps <= u64::from(messages.div_ceil(60_000)),
