@@ -297,9 +297,6 @@ class MigrationFaults(MigrationCase):
         self.assert_fails("no such account", *self.arguments(dovecot, address(9)))
         # "Entwürfe" again, with its dots as a character of their own.
         old.ok("CREATE Entwu&Awg-rfe")
-        before = everything(self.here(address(3)))
-        self.assert_fails("would both be", *self.arguments(dovecot, address(3)), "--source-user", USER)
-        self.assertEqual(everything(self.here(address(3))), before)
         excluded = ["--exclude", "Entwu&Awg-rfe", "--exclude", "Work"]
         [report] = self.migrate(*self.arguments(dovecot, address(3)), "--source-user", USER, *excluded)
         self.assertEqual((report["folders"], len(report["left_out"])), (6, 3))

@@ -158,7 +158,7 @@ class Cluster:
     def __init__(self, folder, **options):
         self.folder = folder
         self.dir = folder / "cluster"
-        self.base_port = claim_ports(max(39, 6 * options.get("nodes", 3) + 1))
+        self.base_port = claim_ports(max(39, 7 * options.get("nodes", 3) + 1))
         self.options = {"users": 60, "password": PASSWORD, **options}
         self.process = None
         self.nodes = []

@@ -36,7 +36,7 @@ list! {
     lmtp imap mime_scan mime_structure mime_text pack unpack
     link host_frame calls coordinator admission replica
     keeper sasl ldap token
-    sieve sieve_session
+    sieve sieve_session pop3
     page tree_pages mail_pages mail_records log segment map root archive
-    source maildir
+    source source_extras maildir
 }

@@ -24,7 +24,20 @@ pub fn move_to(host: &Host, config: &mut Config, shares_host: bool) -> anyhow::R
         Some(_) => Some(SIEVE_PORT),
         None => None,
     };
+    let pop3_offset = Listen::added_pop3_offset(model.imaps.or(model.pop3s).is_some());
+    let moved = |address: Option<SocketAddr>, offset| {
+        let port = address.map(|it| {
+            if shares_host {
+                own_port(offset)
+            } else {
+                Ok(it.port())
+            }
+        });
+        anyhow::Ok(port.transpose()?.map(|port| SocketAddr::new(ip, port)))
+    };
     config.listen = Listen {
+        pop3: moved(model.pop3, pop3_offset)?,
+        pop3s: moved(model.pop3s, pop3_offset + 1)?,
         imaps: model.imaps.and(host.listen.imaps),
         sieve: sieve_port.map(|port| SocketAddr::new(ip, port)),
         ..host.listen

@@ -32,6 +32,7 @@ pub struct NodeEntry {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imaps: Option<SocketAddr>,
     pub sieve: Option<SocketAddr>,
+    pub pop3: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,

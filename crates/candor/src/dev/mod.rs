@@ -59,7 +59,7 @@ pub struct Options {
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(candor_host::MAX_DISKS)))]
     pub disks: Option<u32>,
     /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one,
-    /// then each node one for ManageSieve
+    /// then each node one for ManageSieve, and then one for POP3
     #[arg(long, value_name = "PORT", default_value_t = 11000)]
     pub base_port: u16,
     /// Make sure that user0@example.test up to user<N-1>@example.test exist [default: alice, bob

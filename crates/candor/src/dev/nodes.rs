@@ -56,6 +56,7 @@ impl Nodes {
                 imap: listen.imap,
                 imaps: listen.imaps,
                 sieve: listen.sieve,
+                pop3: listen.pop3,
                 lmtp: listen.lmtp,
                 admin: listen.admin,
                 peer: listen.peer,

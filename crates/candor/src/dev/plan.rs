@@ -237,6 +237,10 @@ fn added_listen(member: &Member, has_imaps: bool) -> Option<Listen> {
     let imaps = SocketAddr::new(peer.ip(), peer.port().checked_add(1)?);
     peer.ip().is_loopback().then_some(Listen {
         imaps: has_imaps.then_some(imaps),
+        pop3: Some(SocketAddr::new(
+            peer.ip(),
+            first.checked_add(Listen::added_pop3_offset(has_imaps))?,
+        )),
         sieve: Some(SocketAddr::new(
             peer.ip(),
             first.checked_add(Listen::ADDED_SIEVE_OFFSET)?,
@@ -257,7 +261,7 @@ fn tls_folder(dir: &Path, node: NodeId) -> PathBuf {
     node_folder(dir, node).join("tls")
 }
 
-/// The nodes' addresses, and the coordinator's port. IMAPS and then ManageSieve come last, so that
+/// The nodes' addresses, and the coordinator's port. IMAPS, ManageSieve and POP3 come last, so that
 /// they move no other.
 fn ports(base: u16, nodes: u16, has_imaps: bool) -> Option<(Vec<Listen>, u16)> {
     let after = base.checked_add(nodes.checked_mul(Listen::PORTS)?)?;
@@ -269,6 +273,10 @@ fn ports(base: u16, nodes: u16, has_imaps: bool) -> Option<(Vec<Listen>, u16)> {
         }
         let last_taken = after.checked_add(if has_imaps { nodes } else { 0 })?;
         listen.sieve = Some(SocketAddr::new(LOOPBACK, last_taken.checked_add(rank)?));
+        listen.pop3 = Some(SocketAddr::new(
+            LOOPBACK,
+            last_taken.checked_add(nodes + rank)?,
+        ));
         Some(listen)
     });
     Some((listens.collect::<Option<_>>()?, after))

@@ -1,4 +1,4 @@
-//! LMTP, IMAP, ManageSieve and SASL sessions. They run on the node that holds the client's connection, and know
+//! LMTP, IMAP, POP3, ManageSieve and SASL sessions. They run on the node that holds the client's connection, and know
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
 mod alarm;
@@ -9,6 +9,7 @@ pub mod lmtp;
 pub mod managesieve;
 mod pace;
 mod patience;
+pub mod pop3;
 pub mod sasl;
 mod service;
 mod transport;

@@ -6,10 +6,13 @@
 
 mod account;
 mod compare;
+mod dry_run;
 mod error;
+mod fitting;
 mod guesses;
 mod hidden;
 pub mod imap;
+mod lines;
 pub mod maildir;
 mod names;
 mod omission;
@@ -18,8 +21,10 @@ mod pass;
 mod plan;
 mod pump;
 mod purge;
+mod scripts;
 mod source;
 mod steps;
+mod uidls;
 
 pub use account::Account;
 pub use compare::{Comparison, Difference, Strictness, compare};
@@ -29,6 +34,8 @@ pub use omission::{Omission, Omitted};
 pub use outbox::Unsent;
 pub use pass::{MigrationPass, Outcome};
 pub use pump::{Progress, Sink, pump};
+pub use scripts::SourceScripts;
 pub use source::{
     Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey,
 };
+pub use uidls::Pop3Source;

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use candor_mail::Namespace;
 use candor_mail::{Flags, InternalDate, ModSeq, SEPARATOR, Uid, UidValidity, Uses};
-use candor_mail::{Namespace, mended_name};
 use candor_protocol::imap::spelling::is_atom_byte;
 
+use crate::fitting::fitted_name;
 use crate::{Omission, Omitted, Result};
 
 /// The most that a node can be set to take. A message is held in memory whole.
@@ -67,7 +68,7 @@ impl Survey {
 
     /// The name as Candor can store it.
     pub(crate) fn mend(&mut self, name: String) -> String {
-        let mended = mended_name(&name);
+        let mended = fitted_name(&name);
         if mended != name {
             self.note_new_name(&name, &mended);
         }
@@ -76,7 +77,7 @@ impl Survey {
 
     pub(crate) fn pass_over(&mut self, name: &str, omission: Omission) {
         self.left_out.insert(omission);
-        self.passed_over.insert(mended_name(name));
+        self.passed_over.insert(fitted_name(name));
     }
 
     /// Then its absence does not mean that the source has deleted it, or unsubscribed from it.

@@ -27,6 +27,7 @@ pub mod overview;
 pub mod quarantine;
 mod repair;
 mod routes;
+pub mod scripts;
 mod shared_answer;
 pub mod status;
 mod status_parts;
@@ -59,6 +60,7 @@ pub use connection::serve;
 pub use metrics::{Certificates, Connections};
 
 pub struct Admin {
+    pub filter: candor_protocol::filter::Settings,
     pub service: HostService,
     pub coordinator: Coordinator,
     pub overseer: Overseer,

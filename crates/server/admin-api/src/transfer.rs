@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use candor_mail::{Change, Operation, Query, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
+use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
 use serde::{Deserialize, Serialize};
 
 use super::connection::Operator;
@@ -44,6 +45,15 @@ pub(super) async fn call(
     if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
+    let is_about_uidls = matches!(
+        operation,
+        Operation::Query(Query::Uidls { .. }) | Operation::Change(Change::KeepUidls { .. })
+    );
+    if is_about_uidls && admin.host().level() < KEPT_UIDLS_LEVEL {
+        return Err(ApiError::BadRequest(
+            "run `candor upgrade finish` first".into(),
+        ));
+    }
     let answer = admin.service.ask(&address.parse()?, operation).await;
     Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
 }
@@ -59,6 +69,8 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Content { .. }
                 | Query::Quarantined
                 | Query::Scripts
+                | Query::Script { .. }
+                | Query::Uidls { .. }
                 | Query::Outbox { .. }
                 | Query::OutboxContent { .. }
                 | Query::Namespace
@@ -68,6 +80,8 @@ fn is_for_transfers(operation: &Operation) -> bool {
         ) | Operation::Change(
             Change::Transfer { .. }
                 | Change::Upload { .. }
+                | Change::EditScripts(_)
+                | Change::KeepUidls { .. }
                 | Change::Subscribe { .. }
                 | Change::Unsubscribe { .. }
                 | Change::SetUses { .. }

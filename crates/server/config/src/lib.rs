@@ -81,6 +81,9 @@ pub struct Listen {
     pub imaps: Option<SocketAddr>,
     /// ManageSieve.
     pub sieve: Option<SocketAddr>,
+    pub pop3: Option<SocketAddr>,
+    /// POP3 with TLS from the first byte.
+    pub pop3s: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,
@@ -143,6 +146,11 @@ impl Listen {
     /// From the first port to that of ManageSieve, for a node that is added to a host that has one.
     pub const ADDED_SIEVE_OFFSET: u16 = 5;
 
+    /// The same for POP3, which takes the place of IMAPS if that is free. POP3S follows it.
+    pub fn added_pop3_offset(has_tls: bool) -> u16 {
+        if has_tls { 7 } else { Self::PORTS }
+    }
+
     /// `None` if the ports would not all be valid.
     pub fn from_port(ip: IpAddr, first: u16) -> Option<Self> {
         let port = |index| Some(SocketAddr::new(ip, first.checked_add(index)?));
@@ -150,6 +158,8 @@ impl Listen {
             imap: port(0)?,
             imaps: None,
             sieve: None,
+            pop3: None,
+            pop3s: None,
             lmtp: port(1)?,
             admin: port(2)?,
             peer: port(3)?,

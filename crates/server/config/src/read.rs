@@ -81,6 +81,10 @@ struct ListenTable {
     imaps: Option<Spanned<SocketAddr>>,
     /// ManageSieve.
     sieve: Option<Spanned<SocketAddr>>,
+    /// POP3, with STLS.
+    pop3: Option<Spanned<SocketAddr>>,
+    /// POP3 with TLS from the first byte.
+    pop3s: Option<Spanned<SocketAddr>>,
     /// Deliveries.
     lmtp: Spanned<SocketAddr>,
     /// The admin API and the metrics.
@@ -280,6 +284,9 @@ impl Document {
             Some(table) => (table.get_ref().check(folder)).or_else(|why| refuse(table, why))?,
             None => TlsFiles::default(),
         };
+        if let (Some(pop3s), None) = (&self.listen.pop3s, &files.mail) {
+            return refuse(pop3s, "pop3s needs mail_certificate and mail_key in [tls]");
+        }
         if let (Some(imaps), None) = (&self.listen.imaps, &files.mail) {
             return refuse(imaps, "imaps needs mail_certificate and mail_key in [tls]");
         }
@@ -297,6 +304,8 @@ impl ListenTable {
             .into_iter()
             .chain(&self.imaps)
             .chain(&self.sieve)
+            .chain(&self.pop3)
+            .chain(&self.pop3s)
             .collect();
         for (index, address) in all.iter().enumerate() {
             if address.get_ref().port() == 0 {
@@ -310,6 +319,8 @@ impl ListenTable {
         Ok(Listen {
             imap,
             imaps: self.imaps.as_ref().map(|address| *address.get_ref()),
+            pop3: self.pop3.as_ref().map(|address| *address.get_ref()),
+            pop3s: self.pop3s.as_ref().map(|address| *address.get_ref()),
             sieve: self.sieve.as_ref().map(|address| *address.get_ref()),
             lmtp,
             admin,

@@ -24,6 +24,8 @@ fn example() -> Config {
         allow_unconfirmed_reads: true,
         listen: Listen {
             imaps: Some(([127, 0, 0, 1], 5).into()),
+            pop3: Some(([127, 0, 0, 1], 110).into()),
+            pop3s: None,
             sieve: Some(([127, 0, 0, 1], 4190).into()),
             ..Listen::from_port([127, 0, 0, 1].into(), 1).unwrap()
         },

@@ -39,7 +39,7 @@ imap = "{imap}"
 lmtp = "{lmtp}"
 admin = "{admin}"
 peer = "{peer}"
-{imaps}{sieve}{tls}{security}
+{imaps}{sieve}{pop3}{pop3s}{tls}{security}
 [limits]
 max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
@@ -92,6 +92,8 @@ admin_token = {admin_token}
             },
             imap = listen.imap,
             imaps = (listen.imaps).map_or(String::new(), |it| format!("imaps = \"{it}\"\n")),
+            pop3 = (listen.pop3).map_or(String::new(), |it| format!("pop3 = \"{it}\"\n")),
+            pop3s = (listen.pop3s).map_or(String::new(), |it| format!("pop3s = \"{it}\"\n")),
             sieve = (listen.sieve).map_or(String::new(), |it| format!("sieve = \"{it}\"\n")),
             tls = tls_table(&self.tls),
             security = security_table(&self.security),

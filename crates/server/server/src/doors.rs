@@ -20,6 +20,7 @@ use candor_tls::Acceptor;
 
 use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
 use super::listener::{Door, bind};
+use super::pop3::{self, Pop3};
 use super::sieve;
 use super::tls::NodeTls;
 
@@ -138,6 +139,7 @@ impl Doors {
             master_users: config.auth.master_users.clone(),
             last_recheck: Default::default(),
             readings: Default::default(),
+            filter: self.filter.clone(),
             service: service.clone(),
             overseer: overseer.clone(),
             shutdown: shutdown.lmtp.clone(),
@@ -225,6 +227,25 @@ impl Doors {
             tls: imap_tls.clone(),
             crowded: IMAP_CROWDED,
         });
+        let pop3 = Pop3 {
+            entrance: Arc::new(ImapEntrance {
+                crowded: pop3::REFUSAL,
+                ..(*entrance).clone()
+            }),
+            settings: candor_protocol::pop3::Settings {
+                requires_tls: settings.requires_tls,
+                room: Default::default(),
+            },
+            service: service.clone(),
+            limit: self.imap.limit,
+            connections: self.imap.connections.clone(),
+        };
+        for (address, starts_with_tls) in [(config.listen.pop3, false), (config.listen.pop3s, true)]
+        {
+            if let Some(address) = address {
+                tokio::spawn(pop3.clone().serve(address, starts_with_tls));
+            }
+        }
         if let Some(address) = config.listen.sieve {
             let entrance = ImapEntrance {
                 proxies: config.proxies.imap_proxies.clone(),

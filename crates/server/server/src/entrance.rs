@@ -37,7 +37,8 @@ async fn with_implicit_tls(stream: TcpStream, tls: Option<Acceptor>) -> Option<C
     stream.start_tls().await.ok().map(|()| stream)
 }
 
-/// ManageSieve has one too.
+/// POP3 and ManageSieve have one too.
+#[derive(Clone)]
 pub struct ImapEntrance {
     pub proxies: Vec<Network>,
     pub gate: Arc<Gate<HostService>>,

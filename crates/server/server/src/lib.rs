@@ -11,6 +11,7 @@ mod listener;
 mod memory;
 mod mounts;
 mod parting;
+mod pop3;
 mod preflight;
 mod proxy;
 mod read_path;

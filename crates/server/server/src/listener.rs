@@ -62,6 +62,20 @@ fn try_bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// For a port without which the node still serves mail.
+pub async fn bind_when_free(address: SocketAddr, purpose: &'static str) -> TcpListener {
+    const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+    let mut has_warned = false;
+    loop {
+        match bind(address, purpose).await {
+            Ok(listener) => return listener,
+            Err(_) if std::mem::replace(&mut has_warned, true) => {}
+            Err(error) => tracing::warn!("{error:#}; serving mail without it, and trying on"),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
 impl Door {
     /// Runs each session as a task of its own, for ever.
     pub async fn serve<Session>(self, session: impl Fn(TcpStream, SocketAddr) -> Session)

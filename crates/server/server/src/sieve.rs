@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use candor_admin_api::Connections;
@@ -15,11 +14,10 @@ use candor_service::HostService;
 use tokio::io::AsyncWriteExt;
 
 use super::entrance::ImapEntrance;
-use super::listener::{Door, bind};
+use super::listener::{Door, bind_when_free};
 
 pub const CONNECTIONS: u64 = 256;
 pub const REFUSAL: &str = "BYE (TRYLATER) \"Too many connections; try again later\"\r\n";
-const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
     let hostname = rustix::system::uname().nodename().to_string_lossy().into();
@@ -72,15 +70,7 @@ pub async fn serve(
     settings: managesieve::Settings,
     service: HostService,
 ) {
-    let mut has_warned = false;
-    let listener = loop {
-        match bind(address, "ManageSieve").await {
-            Ok(listener) => break listener,
-            Err(_) if std::mem::replace(&mut has_warned, true) => {}
-            Err(error) => tracing::warn!("{error:#}; serving mail without it, and trying on"),
-        }
-        tokio::time::sleep(BIND_RETRY_INTERVAL).await;
-    };
+    let listener = bind_when_free(address, "ManageSieve").await;
     let host = service.host.clone();
     let door = Door {
         listener,

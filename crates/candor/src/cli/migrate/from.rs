@@ -31,40 +31,58 @@ pub struct Entry {
     pub password: Option<String>,
 }
 
+/// How the command line wants every connection to the source protected.
+#[derive(Clone, Copy, Default)]
+pub struct Protection<'a> {
+    pub ca: Option<&'a Path>,
+    pub requires_tls: bool,
+    pub allows_cleartext: bool,
+}
+
 impl Origin {
-    pub fn parse(
-        from: &str,
-        ca: Option<&Path>,
-        requires_tls: bool,
-        allows_cleartext: bool,
-    ) -> anyhow::Result<Self> {
+    pub fn parse(from: &str, protection: Protection) -> anyhow::Result<Self> {
         if let Some(path) = from.strip_prefix("maildir:") {
             return Ok(Self::Maildir(
                 path.strip_prefix("//").unwrap_or(path).into(),
             ));
         }
-        let url = Url::parse(from).ok().filter(|url| {
-            let is_bare = url.username().is_empty() && url.password().is_none();
-            matches!(url.scheme(), "imap" | "imaps") && matches!(url.path(), "" | "/") && is_bare
-        });
         let rule = "--from takes imap://HOST[:PORT], imaps://HOST[:PORT] or maildir:PATH";
+        (protection.server(from, &[("imap", 143), ("imaps", 993)], rule)).map(Self::Imap)
+    }
+}
+
+impl Protection<'_> {
+    /// `schemes` have their usual ports. With one that ends in `s`, TLS comes first.
+    pub fn server(
+        self,
+        url: &str,
+        schemes: &[(&str, u16)],
+        rule: &'static str,
+    ) -> anyhow::Result<Server> {
+        let url = Url::parse(url).ok().filter(|url| {
+            url.username().is_empty() && url.password().is_none() && matches!(url.path(), "" | "/")
+        });
         let url = url.context(rule)?;
+        let (scheme, usual_port) = schemes
+            .iter()
+            .find(|it| it.0 == url.scheme())
+            .context(rule)?;
         let host = url.host_str().context(rule)?.trim_matches(['[', ']']);
         let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        let (security, usual_port) = match url.scheme() {
-            "imaps" => (Security::Tls, 993),
-            _ if requires_tls || ca.is_some() => (Security::StartTls, 143),
-            _ if is_local => (Security::Clear, 143),
-            _ if allows_cleartext => (Security::StartTlsIfOffered, 143),
-            _ => (Security::StartTls, 143),
+        let security = match scheme.ends_with('s') {
+            true => Security::Tls,
+            _ if self.requires_tls || self.ca.is_some() => Security::StartTls,
+            _ if is_local => Security::Clear,
+            _ if self.allows_cleartext => Security::StartTlsIfOffered,
+            _ => Security::StartTls,
         };
         let system = SYSTEM_CAS.iter().map(Path::new).find(|it| it.exists());
-        Ok(Self::Imap(Server {
+        Ok(Server {
             host: host.into(),
-            port: url.port().unwrap_or(usual_port),
+            port: url.port().unwrap_or(*usual_port),
             security,
-            tls: Arc::new(candor_tls::verifying_client(ca.or(system))?),
-        }))
+            tls: Arc::new(candor_tls::verifying_client(self.ca.or(system))?),
+        })
     }
 }
 
@@ -84,6 +102,15 @@ impl Entry {
         }
         path.into()
     }
+}
+
+pub fn check_paths_differ(entries: &[Entry], pattern: &str, what: &str) -> anyhow::Result<()> {
+    let paths = HashSet::<PathBuf>::from_iter(entries.iter().map(|it| it.maildir(pattern)));
+    ensure!(
+        paths.len() == entries.len(),
+        "two accounts would get the same {what}; put %u, or %n and %d, in its path"
+    );
+    Ok(())
 }
 
 /// Each line has an address, and after tabs perhaps the source's user name and its password.
@@ -138,13 +165,23 @@ mod tests {
             ("imap://old/INBOX", false, None),
             ("old:143", false, None),
         ] {
-            let found = match Origin::parse(from, None, requires_tls, false) {
+            let found = match Origin::parse(
+                from,
+                Protection {
+                    requires_tls,
+                    ..Default::default()
+                },
+            ) {
                 Ok(Origin::Imap(server)) => Some((server.security, server.port)),
                 _ => None,
             };
             assert_eq!(found, expected, "{from}");
         }
-        let Ok(Origin::Imap(server)) = Origin::parse("imap://old", None, false, true) else {
+        let protection = Protection {
+            allows_cleartext: true,
+            ..Default::default()
+        };
+        let Ok(Origin::Imap(server)) = Origin::parse("imap://old", protection) else {
             panic!("it is no server");
         };
         assert_eq!(server.security, Security::StartTlsIfOffered);

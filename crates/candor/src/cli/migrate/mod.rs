@@ -1,6 +1,7 @@
 //! `candor migrate`. It reads the source itself, so no node sees the source's passwords.
 
 mod export;
+mod extras;
 mod from;
 mod give_up;
 mod hidden;
@@ -27,7 +28,8 @@ use candor_transfer::{
 use tokio::task::JoinSet;
 
 use super::client::Target;
-use from::{Entry, Origin};
+use extras::{ExtraOptions, Extras};
+use from::{Entry, Origin, Protection};
 use namespace::NamespaceOptions;
 use remote::Remote;
 use report::{Report, State, progress_bar, showing};
@@ -92,6 +94,11 @@ pub struct Options {
     exclude: Vec<String>,
     #[command(flatten)]
     namespace: NamespaceOptions,
+    #[command(flatten)]
+    extras: ExtraOptions,
+    /// Change nothing, and report what would be left out or refused, such as scripts that do not compile
+    #[arg(long, conflicts_with = "is_final")]
+    dry_run: bool,
     /// How many accounts at once
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
@@ -136,39 +143,43 @@ pub struct Options {
 struct Migration {
     options: Options,
     origin: Origin,
+    extras: Extras,
     namespace: Option<Namespace>,
     progress: Progress,
 }
 
 pub async fn run(mut options: Options) -> anyhow::Result<()> {
-    let origin = Origin::parse(
-        &options.from,
-        options.source_ca.as_deref(),
-        options.require_tls,
-        options.allow_cleartext,
-    )?;
+    let protection = Protection {
+        ca: options.source_ca.as_deref(),
+        requires_tls: options.require_tls,
+        allows_cleartext: options.allow_cleartext,
+    };
+    let origin = Origin::parse(&options.from, protection)?;
     let (entries, client) = (options.entries()?, options.target.client()?);
-    let lacks_password = entries.iter().any(|it| it.password.is_none());
+    let extras = Extras::new(&options.extras, protection, client.starting_at(0))?;
     let namespace = options.namespace.namespace()?;
     match &origin {
         Origin::Imap(_) if namespace.is_some() => {
             bail!("--separator and --prefix are for a Maildir. An IMAP server tells its own");
         }
-        Origin::Imap(_) if options.source_password.is_none() && lacks_password => {
-            options.source_password = Some(from::ask_for_password()?);
-        }
-        Origin::Maildir(pattern) if entries.len() > 1 => {
-            let paths = entries.iter().map(|it| it.maildir(pattern));
-            if std::collections::HashSet::<PathBuf>::from_iter(paths).len() < entries.len() {
-                bail!("two accounts would get the same Maildir; put %u, or %n and %d, in its path");
-            }
-        }
-        _ => {}
+        Origin::Imap(_) => {}
+        Origin::Maildir(pattern) => from::check_paths_differ(&entries, pattern, "Maildir")?,
+    }
+    if let Some(pattern) = extras.home_pattern() {
+        from::check_paths_differ(&entries, pattern, "scripts")?;
+    }
+    let logs_in = matches!(origin, Origin::Imap(_)) || extras.needs_password();
+    if logs_in
+        && options.source_password.is_none()
+        && entries.iter().any(|it| it.password.is_none())
+    {
+        options.source_password = Some(from::ask_for_password()?);
     }
     let _: ClusterStatus = client.read(&["status"], &()).await?;
     let migration = Arc::new(Migration {
         options,
         origin,
+        extras,
         namespace,
         progress: Progress::default(),
     });
@@ -185,7 +196,11 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
                 let migration = migration.clone();
                 running.spawn(async move {
                     let result = migration.migrate(&entry, account).await;
-                    Report::new(entry.address.to_string(), result)
+                    let report = Report::new(entry.address.to_string(), result);
+                    Report {
+                        is_dry_run: migration.options.dry_run,
+                        ..report
+                    }
                 });
             }
             let Some(report) = running.join_next().await.transpose()? else {
@@ -209,6 +224,15 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
         started.elapsed().as_secs_f64(),
         ByteSize(bytes).display().si(),
     );
+    if options.dry_run {
+        eprintln!("This was a dry run, so nothing was changed");
+        let unready = failed + incomplete;
+        anyhow::ensure!(
+            unready == 0,
+            "{unready} of {all} accounts would fail, or be incomplete"
+        );
+        return Ok(());
+    }
     if !options.json {
         say(format_args!(
             "identical: {identical}, behind: {behind}, failed: {failed}, incomplete: {incomplete}, \
@@ -216,7 +240,12 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
             bytes as f64 / 1e6 / seconds
         ));
     }
-    eprintln!("Sieve scripts, ACLs and METADATA are not copied: docs/operating/migration.md");
+    let scripts = if migration.extras.has_scripts() {
+        ""
+    } else {
+        "Sieve scripts, "
+    };
+    eprintln!("{scripts}ACLs and METADATA are not copied: docs/operating/migration.md");
     if failed > 0 {
         bail!(
             "{failed} of {all} accounts failed. A folder that is not whole answers \"try again\" \
@@ -268,25 +297,29 @@ impl Migration {
                 source.excluded = excluded;
                 source.namespace = self.namespace.clone();
                 source.has_inexact_sizes = self.options.inexact_sizes;
-                return self.copy(&mut source, account).await;
+                return self.copy(entry, &mut source, account).await;
             }
         };
-        let password = (entry.password.as_ref()).or(self.options.source_password.as_ref());
-        let credentials = Credentials {
-            user: entry.source_user.clone(),
-            master_user: self.options.master_user.clone(),
-            password: password.cloned().unwrap_or_default(),
-        };
-        let mut source = ImapSource::connect(server, &credentials).await?;
+        let mut source = ImapSource::connect(server, &self.credentials(entry)).await?;
         source.excluded = excluded;
         source.has_inexact_sizes = self.options.inexact_sizes;
-        let both = self.copy(&mut source, account).await?;
+        let both = self.copy(entry, &mut source, account).await?;
         source.log_out().await;
         Ok(both)
     }
 
+    fn credentials(&self, entry: &Entry) -> Credentials {
+        let password = (entry.password.as_ref()).or(self.options.source_password.as_ref());
+        Credentials {
+            user: entry.source_user.clone(),
+            master_user: self.options.master_user.clone(),
+            password: password.cloned().unwrap_or_default(),
+        }
+    }
+
     async fn copy(
         &self,
+        entry: &Entry,
         source: &mut impl Source,
         mut account: Account<Remote>,
     ) -> candor_transfer::Result<(Outcome, Comparison)> {
@@ -298,12 +331,20 @@ impl Migration {
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };
-        let outcome = pass.run(source, &account).await?;
         let strictness = Strictness {
             reads_all: self.options.compare_content,
             copy_is_maildir: false,
         };
-        let comparison = compare(source, &mut account, &outcome, strictness).await?;
+        let (credentials, is_dry_run) = (self.credentials(entry), self.options.dry_run);
+        let (mut outcome, comparison) = if is_dry_run {
+            pass.dry_run(source, &account).await?
+        } else {
+            let outcome = pass.run(source, &account).await?;
+            let comparison = compare(source, &mut account, &outcome, strictness).await?;
+            (outcome, comparison)
+        };
+        let left_out = self.extras.bring(entry, &credentials, &account, is_dry_run);
+        outcome.left_out.extend(left_out.await?);
         if self.options.is_final && comparison.differences.is_empty() {
             account.cut_over().await?;
         }

@@ -31,6 +31,9 @@ pub enum State {
 pub struct Report {
     pub address: String,
     pub state: State,
+    /// Then the state is what a pass can be expected to give.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_dry_run: bool,
     pub copied: u64,
     pub copied_bytes: u64,
     pub updated: u64,
@@ -73,6 +76,7 @@ impl Report {
                 ([], Some(Omitted::Identity)) => State::Renumbered,
                 ([], Some(Omitted::Unwanted) | None) => State::Identical,
             },
+            is_dry_run: false,
             copied: outcome.copied,
             copied_bytes: outcome.copied_bytes,
             updated: outcome.updated,
@@ -107,6 +111,10 @@ impl std::fmt::Display for Report {
             ByteSize(self.copied_bytes).display().si()
         );
         match self.state {
+            State::Identical | State::Renumbered if self.is_dry_run => write!(
+                out,
+                "{address}: ready, {messages} messages in {folders} folders"
+            )?,
             State::Identical => write!(out, "{address}: identical, {done}")?,
             State::Behind => write!(out, "{address}: behind, as it changed meanwhile; {done}")?,
             State::Renumbered => write!(

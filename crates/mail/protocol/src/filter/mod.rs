@@ -29,7 +29,7 @@ use candor_mail::{
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
 use crate::MailService;
-pub use candor_sieve::{Script, ScriptName, SpamScale};
+pub use candor_sieve::{Script, SpamScale};
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
 use duplicates::Duplicates;
@@ -39,8 +39,7 @@ use sending::Sender;
 pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
-pub use upload::check_upload;
-pub(crate) use upload::offered_extensions;
+pub(crate) use upload::{check_upload, offered_extensions};
 
 /// A run that needs more starts again on a thread of its own, so that it holds up no other session.
 const INLINE_FUEL: usize = 200_000;

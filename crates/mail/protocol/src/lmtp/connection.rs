@@ -37,7 +37,7 @@ pub(crate) struct Connection<T> {
     pub input: BytesMut,
     /// The last read filled `input`.
     was_full: bool,
-    output: Vec<u8>,
+    pub output: Vec<u8>,
     write_timeout: Duration,
     alarm: Alarm,
     max_line_bytes: usize,

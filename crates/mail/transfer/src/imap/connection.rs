@@ -158,11 +158,11 @@ pub(super) fn require_ok(command: &'static str, status: Status) -> Result<()> {
     }
 }
 
-pub(super) async fn in_time<T>(io: impl Future<Output = io::Result<T>>) -> Result<T> {
+pub(crate) async fn in_time<T>(io: impl Future<Output = io::Result<T>>) -> Result<T> {
     let silent = |_| io::Error::other(format!("it was silent for {SILENCE_TIMEOUT:?}"));
     Ok(timeout(SILENCE_TIMEOUT, io).await.map_err(silent)??)
 }
 
-fn disconnected() -> Error {
+pub(crate) fn disconnected() -> Error {
     io::Error::other("it disconnected").into()
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use candor_mail::{INBOX, Namespace, SEPARATOR, Uses, mended_name};
+use candor_mail::{INBOX, Namespace, SEPARATOR, Uses};
 use candor_protocol::imap::spelling::{USES, utf7};
 
 use super::ImapSource;
 use super::response::{Response, Value};
+use crate::fitting::fitted_name;
 use crate::source::MAX_NAMES;
 use crate::{Error, Omitted, Result, SourceFolder, Survey};
 
@@ -37,7 +38,7 @@ impl Listed {
             Some(own) => self.shown.replace(own, &namespace.separator().to_string()),
             None => self.shown.clone(),
         };
-        mended_name(&namespace.stored_leniently(&shown))
+        fitted_name(&namespace.stored_leniently(&shown))
     }
 }
 
@@ -110,6 +111,7 @@ impl ImapSource {
                 survey.subscriptions.insert(name);
             }
         }
+        survey.tell_namesakes_apart();
         survey.namespace = Some(namespace);
         Ok(survey)
     }
@@ -185,7 +187,10 @@ fn parse_listed(values: &[Value]) -> Option<(String, Listed)> {
     let [_, attributes, separator, spelled, ..] = values else {
         return None;
     };
-    let (attributes, spelled) = (attributes.list()?, str::from_utf8(spelled.bytes()?).ok()?);
+    let (attributes, spelled) = (
+        attributes.list()?,
+        &*String::from_utf8_lossy(spelled.bytes()?),
+    );
     (spelled.len() <= MAX_NAME_BYTES).then_some(())?;
     let has = |attribute| attributes.iter().any(|it| it.is(attribute));
     let (mut shown, separator) = (decode(spelled), parse_separator(separator));

@@ -43,27 +43,50 @@ pub struct Credentials {
 /// In upper case.
 pub(super) type Capabilities = BTreeSet<String>;
 
+impl Credentials {
+    /// As SASL's PLAIN sends them.
+    pub(crate) fn plain(&self) -> String {
+        let Self { user, password, .. } = self;
+        STANDARD.encode(match &self.master_user {
+            Some(master) => format!("{user}\0{master}\0{password}"),
+            None => format!("\0{user}\0{password}"),
+        })
+    }
+}
+
 impl Server {
-    pub(super) async fn connect(&self) -> Result<(Connection, Capabilities)> {
+    pub(crate) async fn open(&self) -> Result<Box<dyn Stream>> {
         let source = Destination::new(format!("{}:{}", self.host, self.port));
         let stream = in_time(source.connect()).await?;
         stream.set_nodelay(true)?;
-        if self.security == Security::Tls {
-            return greet(self.shake_hands(Box::new(stream)).await?).await;
+        match self.security {
+            Security::Tls => self.shake_hands(Box::new(stream)).await,
+            _ => Ok(Box::new(stream)),
         }
-        let (mut connection, offered) = greet(Box::new(stream)).await?;
-        let wants_tls = match self.security {
-            Security::Tls | Security::StartTls => true,
-            Security::StartTlsIfOffered => offered.contains("STARTTLS"),
-            Security::Clear => offered.contains("LOGINDISABLED"),
+    }
+
+    pub(crate) fn wants_starttls(&self, is_offered: bool, takes_password: bool) -> Result<bool> {
+        let is_wanted = match self.security {
+            Security::Tls => false,
+            Security::StartTls => true,
+            Security::StartTlsIfOffered => is_offered,
+            Security::Clear => !takes_password,
         };
-        if !wants_tls {
-            return Ok((connection, offered));
-        }
-        if !offered.contains("STARTTLS") {
+        if is_wanted && !is_offered {
             let why = "the source offers no STARTTLS, so the password was not sent. \
                        Use imaps://, or --allow-cleartext on a network that you trust";
             return Err(Error::Unsupported(why.into()));
+        }
+        Ok(is_wanted)
+    }
+
+    pub(super) async fn connect(&self) -> Result<(Connection, Capabilities)> {
+        let (mut connection, offered) = greet(self.open().await?).await?;
+        if !self.wants_starttls(
+            offered.contains("STARTTLS"),
+            !offered.contains("LOGINDISABLED"),
+        )? {
+            return Ok((connection, offered));
         }
         (connection.run("STARTTLS", &[b"STARTTLS"], |_| Ok(()))).await?;
         let mut connection = Connection::new(self.shake_hands(connection.into_stream()?).await?);
@@ -71,7 +94,7 @@ impl Server {
         Ok((connection, offered))
     }
 
-    async fn shake_hands(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>> {
+    pub(crate) async fn shake_hands(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>> {
         let name = ServerName::try_from(self.host.clone()).map_err(std::io::Error::other)?;
         let handshake = TlsConnector::from(self.tls.clone()).connect(name, stream);
         Ok(Box::new(in_time(handshake).await?))
@@ -110,15 +133,8 @@ pub(super) async fn log_in(
     credentials: &Credentials,
 ) -> Result<()> {
     let Credentials { user, password, .. } = credentials;
-    let plain = |text| {
-        vec![
-            b"AUTHENTICATE PLAIN".to_vec(),
-            STANDARD.encode::<String>(text).into(),
-        ]
-    };
     let lines = match (&credentials.master_user, offered.contains("AUTH=PLAIN")) {
-        (Some(master), true) => plain(format!("{user}\0{master}\0{password}")),
-        (None, true) => plain(format!("\0{user}\0{password}")),
+        (_, true) => vec![b"AUTHENTICATE PLAIN".to_vec(), credentials.plain().into()],
         (Some(_), false) => {
             let why = "a master user needs AUTH=PLAIN, which the source does not offer";
             return Err(Error::Unsupported(why.into()));

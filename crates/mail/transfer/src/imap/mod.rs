@@ -11,6 +11,7 @@ use candor_mail::UidValidity;
 use crate::{Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
 use connection::Connection;
 pub use connection::Stream;
+pub(crate) use connection::{disconnected, in_time};
 use login::Capabilities;
 pub use login::{Credentials, Security, Server};
 

@@ -4,6 +4,7 @@
 //! name is opened from its directory's descriptor, no link of the user's is followed, and what the
 //! Maildir's owner could not read is refused.
 
+use std::borrow::Cow;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};
@@ -24,8 +25,10 @@ const IS_LINK: &str = "it is a symbolic link, which could lead to another's file
     Put what it leads to in its place, or migrate this account over IMAP";
 const IS_FOREIGN: &str = "it is private to another user than the Maildir's owner. \
     If it belongs here, chown it, or migrate this account over IMAP";
+/// In a name, a byte that is not UTF-8 stands as this private character plus its value.
+const FIRST_STRAY_BYTE: char = '\u{10ff00}';
 
-pub(super) struct Directory {
+pub(crate) struct Directory {
     descriptor: OwnedFd,
     /// Only for messages.
     pub path: PathBuf,
@@ -35,6 +38,36 @@ pub(super) struct Directory {
 
 pub(super) fn kind(stat: &Stat) -> FileType {
     FileType::from_raw_mode(stat.st_mode)
+}
+
+pub(crate) fn is_stray_byte(character: char) -> bool {
+    character >= FIRST_STRAY_BYTE
+}
+
+fn text_of(name: &[u8]) -> String {
+    let stray = |&byte: &u8| char::from_u32(u32::from(FIRST_STRAY_BYTE) + u32::from(byte));
+    let mut text = String::with_capacity(name.len());
+    for chunk in name.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match is_stray_byte(character) {
+                true => text.extend(character.to_string().as_bytes().iter().filter_map(stray)),
+                false => text.push(character),
+            }
+        }
+        text.extend(chunk.invalid().iter().filter_map(stray));
+    }
+    text
+}
+
+fn bytes_of(name: &str) -> Cow<'_, [u8]> {
+    if name.is_ascii() {
+        return name.as_bytes().into();
+    }
+    let bytes = |it: char| match is_stray_byte(it) {
+        true => vec![it as u8],
+        false => it.to_string().into_bytes(),
+    };
+    name.chars().flat_map(bytes).collect()
 }
 
 impl Directory {
@@ -106,36 +139,41 @@ impl Directory {
         let list = || {
             let mut names = Vec::new();
             for entry in Dir::read_from(&self.descriptor)? {
-                let entry = entry?;
-                let name = entry.file_name();
-                match name.to_str() {
-                    Ok("." | "..") => {}
-                    Ok(name) => names.push(name.to_owned()),
-                    Err(_) => {
-                        return Err(io::Error::other(format!("the name {name:?} is not UTF-8")));
-                    }
+                match entry?.file_name().to_bytes() {
+                    b"." | b".." => {}
+                    name => names.push(text_of(name)),
                 }
             }
-            Ok(names)
+            io::Result::Ok(names)
         };
         list().map_err(Error::file(&self.path))
     }
 
-    /// It refuses a link.
+    /// Of a link itself.
     pub fn stat(&self, name: &str) -> Result<Option<Stat>> {
-        match statat(&self.descriptor, name, AtFlags::SYMLINK_NOFOLLOW) {
+        match statat(
+            &self.descriptor,
+            &*bytes_of(name),
+            AtFlags::SYMLINK_NOFOLLOW,
+        ) {
             Err(Errno::NOENT) => Ok(None),
             Err(error) => Err(Error::file(self.path.join(name))(error)),
-            Ok(stat) if kind(&stat) == FileType::Symlink => {
-                Err(Error::file(self.path.join(name))(IS_LINK))
-            }
             Ok(stat) => Ok(Some(stat)),
+        }
+    }
+
+    /// `None` unless it is a symbolic link.
+    pub fn link_target(&self, name: &str) -> Result<Option<PathBuf>> {
+        match readlinkat(&self.descriptor, &*bytes_of(name), Vec::new()) {
+            Ok(target) => Ok(Some(OsStr::from_bytes(target.as_bytes()).into())),
+            Err(Errno::NOENT | Errno::INVAL) => Ok(None),
+            Err(error) => Err(Error::file(self.path.join(name))(error)),
         }
     }
 
     /// False only if it is certainly no directory, nor a link to one, such as `.dovecot.sieve`.
     pub fn may_be_directory(&self, name: &str) -> bool {
-        match statat(&self.descriptor, name, AtFlags::empty()) {
+        match statat(&self.descriptor, &*bytes_of(name), AtFlags::empty()) {
             Ok(stat) => kind(&stat) == FileType::Directory,
             // Dovecot's lock files come and go.
             Err(_) => !matches!(self.stat(name), Ok(None)),
@@ -164,7 +202,7 @@ impl Directory {
         let refuse = |why: &dyn ToString| Error::file(self.path.join(name))(why.to_string());
         // A pipe must not make it wait.
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let descriptor = match openat(&self.descriptor, name, flags, Mode::empty()) {
+        let descriptor = match openat(&self.descriptor, &*bytes_of(name), flags, Mode::empty()) {
             Err(Errno::NOENT) => return Ok(None),
             Err(Errno::LOOP) => return Err(refuse(&IS_LINK)),
             opened => opened.map_err(|error| refuse(&error))?,

@@ -6,6 +6,7 @@ mod format;
 mod index_log;
 mod source;
 
+pub(crate) use directory::{Directory, is_stray_byte};
 pub use export::{add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;

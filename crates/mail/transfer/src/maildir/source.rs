@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use candor_mail::Namespace;
 use candor_mail::{INBOX, InternalDate, MAX_LEVELS, ModSeq, Uid, UidValidity, Uses};
-use candor_mail::{Namespace, mended_name};
+use candor_text::Text;
 use rustix::fs::{FileType, Stat};
 
 use super::directory::{Directory, kind};
 use super::format::{self, KEYWORDS, Keywords, SUBSCRIPTIONS, UID_LIST, UidList, with_crlf};
 use crate::Omitted;
+use crate::fitting::fitted_name;
 use crate::pump::off_thread;
 use crate::source::MAX_NAMES;
 use crate::{Error, Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
@@ -103,6 +105,10 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
         let is_excluded = survey.excludes(&name, &place);
         let folder = match folder {
             Err(_) if is_excluded => continue,
+            Err(error) if !place.is_empty() => {
+                leave_out(&mut survey, &name, error);
+                continue;
+            }
             folder => folder?,
         };
         let names = if is_dotted {
@@ -129,7 +135,13 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
         if is_excluded {
             continue;
         }
-        let validity = folder.uid_list()?.map(|it| it.validity);
+        let validity = match folder.uid_list() {
+            Err(error) if !place.is_empty() => {
+                leave_out(&mut survey, &name, error);
+                continue;
+            }
+            list => list?.map(|it| it.validity),
+        };
         if folder.parts.iter().any(Option::is_some) {
             let name = survey.mend(name);
             survey.folders.push(SourceFolder {
@@ -151,11 +163,23 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
         return Err(Error::file(&root.path)("it is no Maildir"));
     }
     (survey.folders).sort_by_cached_key(|it| (it.name.clone(), it.source_name.clone()));
-    let subscriptions = root.read_text(SUBSCRIPTIONS)?.unwrap_or_default();
-    let subscriptions = format::parse_subscriptions(&subscriptions);
-    survey.subscriptions = subscriptions.iter().map(|it| mended_name(it)).collect();
+    let subscriptions = Text::decode(&root.read(SUBSCRIPTIONS)?.unwrap_or_default());
+    let subscriptions = format::parse_subscriptions(
+        &subscriptions
+            .unchecked()
+            .replace(char::REPLACEMENT_CHARACTER, "_"),
+    );
+    survey.subscriptions = subscriptions.iter().map(|it| fitted_name(it)).collect();
     (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
+    survey.tell_namesakes_apart();
     Ok(survey)
+}
+
+fn leave_out(survey: &mut Survey, name: &str, why: Error) {
+    survey.pass_over(
+        name,
+        Omitted::Content.of(format!("folder {name:?}, as {why}")),
+    );
 }
 
 impl Folder {
@@ -218,6 +242,13 @@ impl Folder {
             let uid = list.uids.get(&base).copied().unwrap_or(list.uid_next);
             let after = uid.0.checked_add(1).ok_or("it has used up its UIDs");
             list.uid_next = (list.uid_next).max(Uid(after.map_err(Error::file(&self.top.path))?));
+            if kind(&stat) == FileType::Symlink {
+                let what = format!(
+                    "in {path} each message that is a symbolic link. A pass over IMAP with --replace brings them"
+                );
+                left_out.insert(Omitted::Content.of(what));
+                continue;
+            }
             for letter in keywords.unnamed_letters(&name.1) {
                 if text.is_none() {
                     return Err(Error::file(&self.top.path)(format!(
@@ -260,7 +291,7 @@ impl Folder {
 
     /// A scan can miss a file that is renamed meanwhile, so it counts only if the next finds no more.
     fn settled_files(&self) -> Result<Found> {
-        let is_file = |stat: &Stat| kind(stat) == FileType::RegularFile;
+        let is_file = |stat: &Stat| matches!(kind(stat), FileType::RegularFile | FileType::Symlink);
         let mut found = BTreeMap::new();
         for tries in 0..SCAN_TRIES {
             let mut is_settled = tries > 0;

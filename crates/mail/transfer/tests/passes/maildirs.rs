@@ -269,7 +269,17 @@ async fn no_link_leads_out_of_a_maildir() {
     ] {
         let own = Maildir::new();
         symlink(other.path(target), own.path(link)).unwrap();
-        own.assert_refused(&Store::new(), "symbolic link").await;
+        if matches!(link, "new" | "subscriptions") {
+            own.assert_refused(&Store::new(), "symbolic link").await;
+            continue;
+        }
+        let outcome = pass(&mut own.source(), &Store::new()).await.unwrap();
+        let mut lacking = outcome
+            .left_out
+            .iter()
+            .filter(|it| it.kind == candor_transfer::Omitted::Content);
+        assert!(lacking.any(|it| it.what.contains("symbolic link")));
+        assert_eq!(outcome.copied, 2, "only its own");
     }
 
     let own = Maildir::new();
@@ -303,7 +313,13 @@ async fn a_folder_whose_volume_is_away_stays_here() {
     );
     fs::remove_dir(maildir.path(".Old")).unwrap();
     symlink(maildir.path("unmounted"), maildir.path(".Old")).unwrap();
-    maildir.assert_refused(&target, ".Old").await;
+    let outcome = pass(&mut maildir.source(), &target).await.unwrap();
+    assert!(
+        outcome
+            .left_out
+            .iter()
+            .any(|it| it.kind == candor_transfer::Omitted::Content && it.what.contains(".Old"))
+    );
     assert_eq!(target.listings().await, before);
 }
 

@@ -6,6 +6,7 @@ use candor_config::RepairTable;
 use super::Role::{Admin, Anyone, Helpdesk, Operator, ReadOnly};
 use super::{Route, openapi, route};
 use crate::events::{history, timings};
+use crate::scripts;
 use crate::user_restore::set_aside;
 use crate::*;
 
@@ -49,6 +50,7 @@ pub(super) fn all() -> Vec<Route> {
         route("PUT /v1/users/{address}/special-use", Helpdesk, transfer::set_uses, "Say what a folder is for").takes::<transfer::SpecialUses>(),
         route("POST /v1/users/{address}/restore", Helpdesk, user_restore::run, "Restore mail from the archive").takes::<user_restore::RestoreUser>(),
         route("POST /v1/users/{address}/transfer", Admin, transfer::call, "Migrate, export or salvage mail"),
+        route("POST /v1/scripts/check", Admin, scripts::check, "Check a Sieve script").takes::<scripts::CheckScript>(),
 
         route("GET /v1/databases/{id}/status", ReadOnly, status_parts::database, "Show one database"),
         route("POST /v1/databases/{id}/checkpoint", Admin, chores::checkpoint, "Write out the dirty pages"),

@@ -1,0 +1,227 @@
+//! INBOX as it was at the login, and what the session means to do with it.
+
+use candor_mail::{
+    Address, Answer, Change, FlagEdit, Flags, Folder, FolderId, INBOX, Incarnation, Message,
+};
+use candor_mail::{ModSeq, Operation, Packed, Query, Refusal, Request, Uid, UidSet, UidValidity};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::room::Seat;
+use super::uidls::{self, KEPT_UIDLS_LEVEL, Kept};
+use crate::MailService;
+
+/// What a kept name takes beside its text.
+const KEPT_ENTRY_BYTES: usize = 48;
+
+pub(super) struct Maildrop<S> {
+    service: S,
+    pub seat: Seat,
+    incarnation: Incarnation,
+    folder: FolderId,
+    validity: UidValidity,
+    /// A message's number is its place, plus one.
+    pub listed: Vec<Listed>,
+    /// Read when they are first needed.
+    kept: Option<Kept>,
+    memory: OwnedSemaphorePermit,
+    pub deleted: UidSet,
+    /// Those of them that were unseen.
+    pub retrieved: UidSet,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Listed {
+    pub uid: Uid,
+    pub bytes: u32,
+    pub is_seen: bool,
+}
+
+impl<S: MailService> Maildrop<S> {
+    pub async fn open(service: S, seat: Seat, incarnation: Incarnation) -> Result<Self, Refusal> {
+        let mut this = Self {
+            memory: seat.claim(0).await?,
+            service,
+            seat,
+            incarnation,
+            folder: FolderId(0),
+            validity: UidValidity(0),
+            listed: Vec::new(),
+            kept: None,
+            deleted: UidSet::new(),
+            retrieved: UidSet::new(),
+        };
+        let Answer::Opened(opened) = this.ask(Query::Open { name: INBOX.into() }).await? else {
+            return Err(Refusal::Unavailable);
+        };
+        Folder {
+            id: this.folder,
+            uid_validity: this.validity,
+            ..
+        } = opened.folder;
+        let mut uids = opened.uids;
+        this.memory = this
+            .seat
+            .claim(uids.len() as usize * size_of::<Listed>())
+            .await?;
+        this.listed.reserve_exact(uids.len() as usize);
+        while !uids.is_empty() {
+            let (messages, next) = this.messages(uids.clone(), 0).await?;
+            this.listed.extend(messages.iter().map(|it| Listed {
+                uid: it.uid,
+                bytes: it.bytes as u32,
+                is_seen: it.flags.has(Flags::SEEN),
+            }));
+            uids.remove_range(..next.map_or(u32::MAX, |it| it.0));
+        }
+        Ok(this)
+    }
+
+    pub fn account(&self) -> &Address {
+        &self.seat.account
+    }
+
+    pub fn find(&self, number: u64) -> Result<Listed, &'static str> {
+        match number
+            .checked_sub(1)
+            .and_then(|it| self.listed.get(it as usize))
+        {
+            None => Err("There is no such message"),
+            Some(it) if self.deleted.contains(it.uid.0) => Err("That message is deleted"),
+            Some(&it) => Ok(it),
+        }
+    }
+
+    /// Each with its number.
+    pub fn undeleted(&self) -> impl Iterator<Item = (u64, Listed)> {
+        let numbered = (1..).zip(self.listed.iter().copied());
+        numbered.filter(|(_, it)| !self.deleted.contains(it.uid.0))
+    }
+
+    pub async fn read_kept_uidls(&mut self) -> Result<(), Refusal> {
+        if self.kept.is_some() || self.listed.is_empty() {
+            return Ok(());
+        }
+        // The database may have heard of the level before this node.
+        if self.service.level() < KEPT_UIDLS_LEVEL
+            && matches!(
+                self.ask(Query::Level).await?,
+                Answer::Level(..KEPT_UIDLS_LEVEL)
+            )
+        {
+            return Ok(());
+        }
+        let (mut kept, mut memory) = (Kept::new(), self.seat.claim(0).await?);
+        for part in 0.. {
+            let mut more = match self.ask(Query::Uidls { part }).await? {
+                Answer::Uidls(part) if part.is_empty() => break,
+                Answer::Uidls(part) => {
+                    uidls::decode(self.validity, &part).ok_or(Refusal::Unavailable)?
+                }
+                _ => return Err(Refusal::Unavailable),
+            };
+            more.retain(|uid, _| self.listed.binary_search_by_key(uid, |it| it.uid).is_ok());
+            let bytes = more.values().map(|it| KEPT_ENTRY_BYTES + it.len()).sum();
+            memory.merge(self.seat.claim(bytes).await?);
+            kept.extend(more);
+        }
+        self.memory.merge(memory);
+        self.kept = Some(kept);
+        Ok(())
+    }
+
+    pub fn put_uidl(&self, uid: Uid, out: &mut Vec<u8>) {
+        match self.kept.as_ref().and_then(|it| it.get(&uid)) {
+            Some(name) => out.extend(name.as_bytes()),
+            None => out.extend(uidls::usual(self.validity, uid)),
+        }
+    }
+
+    pub async fn messages(
+        &self,
+        uids: UidSet,
+        content_bytes: u64,
+    ) -> Result<(Vec<Message>, Option<Uid>), Refusal> {
+        let query = Query::Messages {
+            folder: self.folder,
+            uids,
+            changed_since: ModSeq(0),
+            with_structure: false,
+            content_bytes,
+        };
+        match self.ask(query).await? {
+            Answer::Messages { messages, next } => Ok((messages, next)),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    pub async fn content(&self, uid: Uid, offset: u64, length: u64) -> Result<Packed, Refusal> {
+        let folder = self.folder;
+        match self
+            .ask(Query::Content {
+                folder,
+                uid,
+                offset,
+                length,
+            })
+            .await?
+        {
+            Answer::Content(packed) if packed.range().contains(&offset) => Ok(packed),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// Gives those that this session has removed. Afterwards none of the deleted ones exists.
+    ///
+    /// It does not ask whether the client still waits: many leave right after QUIT, and it names only
+    /// messages that the client has seen listed.
+    pub async fn remove_deleted(&self) -> Result<UidSet, Refusal> {
+        let (folder, uids) = (self.folder, Some(self.deleted.clone()));
+        self.add_flag(self.deleted.clone(), Flags::DELETED).await?;
+        match self
+            .call(Operation::Change(Change::Expunge { folder, uids }))
+            .await?
+        {
+            Answer::Expunged(uids) if uids == self.deleted => Ok(uids),
+            // An IMAP session may have taken a flag away in between.
+            _ if !self.messages(self.deleted.clone(), 0).await?.0.is_empty() => {
+                Err(Refusal::InDoubt)
+            }
+            Answer::Expunged(uids) => Ok(uids),
+            _ => Ok(self.deleted.clone()),
+        }
+    }
+
+    pub async fn add_flag(&self, uids: UidSet, system: u8) -> Result<(), Refusal> {
+        if uids.is_empty() {
+            return Ok(());
+        }
+        let flags = Flags {
+            system,
+            keywords: Vec::new(),
+        };
+        let change = Change::Store {
+            folder: self.folder,
+            uids,
+            edit: FlagEdit::Add,
+            flags,
+            unchanged_since: None,
+        };
+        self.call(Operation::Change(change)).await.map(drop)
+    }
+
+    async fn ask(&self, query: Query) -> Result<Answer, Refusal> {
+        self.call(Operation::Query(query)).await
+    }
+
+    async fn call(&self, operation: Operation) -> Result<Answer, Refusal> {
+        let is_change = matches!(operation, Operation::Change(_));
+        let _pass = self.service.admit(self.account(), is_change).await?;
+        let request = Request {
+            account: self.account().clone(),
+            incarnation: Some(self.incarnation),
+            operation,
+            watch: None,
+        };
+        Ok(self.service.call(request).await?.answer)
+    }
+}

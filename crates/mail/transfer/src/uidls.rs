@@ -1,0 +1,235 @@
+//! Keeps the names that the source's POP3 server has given to messages, so that no client fetches one twice.
+//!
+//! POP3 tells no UIDs, and its order can be another. So a message whose name is not the usual one is found
+//! by its header, and among those with the same header by its place.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+
+use candor_mail::{Answer, Change, INBOX, Query, UidValidity};
+use candor_protocol::MailService;
+use candor_protocol::pop3::uidls::{self, Kept};
+
+use crate::imap::{Credentials, Server, Stream};
+use crate::lines::{Lines, refused};
+use crate::pump::take_batch;
+use crate::source::{MAX_LISTED_MESSAGES, find};
+use crate::{Account, Error, Omission, Omitted, Result};
+
+/// Few enough to fit in the socket's buffer while the server is still sending.
+const COMMANDS_AT_ONCE: usize = 64;
+
+/// It sends no RETR, DELE or QUIT, so it changes nothing there.
+pub struct Pop3Source {
+    lines: Lines,
+    offered: HashSet<String>,
+}
+
+/// Servers differ in line ends, and in what they make of NUL and 8-bit bytes.
+fn add_header_line(hasher: &mut blake3::Hasher, line: &[u8]) {
+    hasher.update(&Vec::from_iter(
+        line.iter().copied().filter(u8::is_ascii_graphic),
+    ));
+}
+
+impl Pop3Source {
+    pub async fn connect(server: &Server, credentials: &Credentials) -> Result<Self> {
+        let mut source = Self::greet(server.open().await?).await?;
+        if server.wants_starttls(
+            source.offered.contains("STLS"),
+            source.offered.contains("USER"),
+        )? {
+            source.run("STLS", "STLS").await?;
+            source.lines = source.lines.start_tls(server).await?;
+            source.read_capabilities().await?;
+        }
+        source.log_in(credentials).await
+    }
+
+    /// On a connection whose greeting is still to come.
+    pub async fn over(stream: impl Stream + 'static, credentials: &Credentials) -> Result<Self> {
+        Self::greet(Box::new(stream))
+            .await?
+            .log_in(credentials)
+            .await
+    }
+
+    async fn greet(stream: Box<dyn Stream>) -> Result<Self> {
+        let mut source = Self {
+            lines: Lines::new(stream),
+            offered: ["USER".into()].into(),
+        };
+        source.expect_ok("the connection").await?;
+        source.read_capabilities().await.map(|()| source)
+    }
+
+    async fn read_capabilities(&mut self) -> Result<()> {
+        match self.run("CAPA", "CAPA").await {
+            Err(Error::SourceRefused { .. }) => return Ok(()),
+            answered => answered?,
+        }
+        self.offered.clear();
+        while let Some(line) = self.data_line().await? {
+            let known = ["STLS", "USER", "PIPELINING"].into_iter();
+            self.offered.extend(
+                known
+                    .filter(|it| line.eq_ignore_ascii_case(it.as_bytes()))
+                    .map(String::from),
+            );
+        }
+        Ok(())
+    }
+
+    async fn log_in(mut self, credentials: &Credentials) -> Result<Self> {
+        let Credentials {
+            user,
+            master_user,
+            password,
+        } = credentials;
+        if master_user.is_some()
+            || [user, password]
+                .iter()
+                .any(|it| it.contains(char::is_control))
+        {
+            self.run("the login", &format!("AUTH PLAIN {}", credentials.plain()))
+                .await?;
+        } else {
+            self.run("the login", &format!("USER {user}")).await?;
+            self.run("the login", &format!("PASS {password}")).await?;
+        }
+        Ok(self)
+    }
+
+    async fn run(&mut self, name: &'static str, command: &str) -> Result<()> {
+        self.lines.send(command).await?;
+        self.expect_ok(name).await
+    }
+
+    async fn expect_ok(&mut self, command: &'static str) -> Result<()> {
+        let line = self.lines.line().await?;
+        line.starts_with(b"+OK")
+            .then_some(())
+            .ok_or_else(|| refused(command, &line))
+    }
+
+    async fn data_line(&mut self) -> Result<Option<Vec<u8>>> {
+        Ok(match &self.lines.line().await?[..] {
+            b"." => None,
+            [b'.', line @ ..] | line => Some(line.into()),
+        })
+    }
+
+    /// By message number.
+    pub async fn names(&mut self) -> Result<BTreeMap<u32, String>> {
+        self.run("UIDL", "UIDL").await?;
+        let mut names = BTreeMap::new();
+        while let Some(line) = self.data_line().await? {
+            let entry = || {
+                let (number, name) = str::from_utf8(line.trim_ascii()).ok()?.split_once(' ')?;
+                let is_sound = uidls::is_name(name) && names.len() < MAX_LISTED_MESSAGES;
+                Some((number.parse().ok().filter(|_| is_sound)?, name.into()))
+            };
+            let (number, name) = entry()
+                .ok_or_else(|| Error::protocol("a UIDL is malformed, or there are too many"))?;
+            names.insert(number, name);
+        }
+        Ok(names)
+    }
+
+    pub async fn header_digests(&mut self, numbers: &[u32]) -> Result<Vec<blake3::Hash>> {
+        let at_once = if self.offered.contains("PIPELINING") {
+            COMMANDS_AT_ONCE
+        } else {
+            1
+        };
+        let mut digests = Vec::new();
+        for numbers in numbers.chunks(at_once) {
+            let commands = Vec::from_iter(numbers.iter().map(|it| format!("TOP {it} 0")));
+            self.lines.send(&commands.join("\r\n")).await?;
+            for _ in numbers {
+                self.expect_ok("TOP").await?;
+                let mut hasher = blake3::Hasher::new();
+                while let Some(line) = self.data_line().await? {
+                    add_header_line(&mut hasher, &line);
+                }
+                digests.push(hasher.finalize());
+            }
+        }
+        Ok(digests)
+    }
+}
+
+impl<S: MailService> Account<S> {
+    /// After a pass. A name that is kept already stays, though the source may no longer have its message.
+    pub async fn keep_uidls(&self, source: &mut Pop3Source) -> Result<Option<Omission>> {
+        let inbox = self.origins(&[INBOX.into()]).await?.pop();
+        let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?.folder;
+        let (validity, mut inventory) = (inbox.uid_validity, self.inventory(inbox.id).await?);
+        let before = self.kept_uidls(validity).await?;
+        let mut kept = before.clone();
+        kept.retain(|&uid, _| find(&inventory, uid).is_some());
+
+        let mut wanted = source.names().await?;
+        let mut unclaimed =
+            HashSet::<_>::from_iter(wanted.values().map(|it| it.clone().into_bytes()));
+        inventory.retain(|it| {
+            let usual = uidls::usual(validity, it.uid);
+            !unclaimed.remove(kept.get(&it.uid).map_or(&usual[..], |it| it.as_bytes()))
+        });
+        // If several messages have one name, it goes to the first.
+        wanted.retain(|_, name| unclaimed.remove(name.as_bytes()));
+        let digests = source
+            .header_digests(&Vec::from_iter(wanted.keys().copied()))
+            .await?;
+        let (mut missing, mut by_header) = (wanted.len(), HashMap::<_, VecDeque<_>>::new());
+        for (digest, name) in digests.into_iter().zip(wanted.into_values()) {
+            by_header.entry(digest).or_default().push_back(name);
+        }
+        let mut rest = &inventory[..];
+        while missing > 0
+            && let batch @ [_, ..] = take_batch(&mut rest)
+        {
+            let mut mails = self.read_from(inbox.id, false, batch).await?;
+            mails.sort_by_key(|it| it.summary.uid);
+            for mail in mails {
+                let (mut hasher, lines) =
+                    (blake3::Hasher::new(), mail.content.split(|&it| it == b'\n'));
+                (lines.take_while(|it| !matches!(*it, b"" | b"\r")))
+                    .for_each(|it| add_header_line(&mut hasher, it));
+                if let Some(name) = by_header
+                    .get_mut(&hasher.finalize())
+                    .and_then(VecDeque::pop_front)
+                {
+                    kept.insert(mail.summary.uid, name.into());
+                    missing -= 1;
+                }
+            }
+        }
+        if kept != before {
+            // Names move only to earlier parts as messages go, so a pass that breaks off drops none.
+            for (part, uidls) in uidls::encode(validity, &kept).into_iter().enumerate() {
+                self.change(Change::KeepUidls {
+                    part: part as u32,
+                    uidls,
+                })
+                .await?;
+            }
+        }
+        let what = format!(
+            "the UIDLs of {missing} messages that POP3 lists and INBOX lacks. If they are new, run this again"
+        );
+        Ok((missing > 0).then(|| Omitted::Content.of(what)))
+    }
+
+    pub async fn kept_uidls(&self, validity: UidValidity) -> Result<Kept> {
+        let mut kept = Kept::new();
+        for part in 0.. {
+            let more = match self.query(Query::Uidls { part }).await? {
+                Answer::Uidls(part) if part.is_empty() => break,
+                Answer::Uidls(part) => uidls::decode(validity, &part),
+                _ => None,
+            };
+            kept.extend(more.ok_or(Error::BadAnswer("no UIDLs"))?);
+        }
+        Ok(kept)
+    }
+}
