@@ -20,6 +20,9 @@ Settling one database is what the model calls a mover that dies half-way, so the
 
 Two partners that both copied accounts back would cancel each other's inflow for ever. So the higher waits while the lower can be settled.
 
+The simulator found one more wait, in 8 of 2,000 seeds. A repair could not copy accounts back, since their target had a dead mover's inflow of other slots, which nobody cancelled.
+A repair now ends such an inflow once it has stood still for 15 s.
+
 A restore has no list, and makes one from the tables that it will restore. It makes none if a table may differ from what it read: after damage, or with log in doubt in mid-growth.
 
 ## A mailbox in quarantine

@@ -7,6 +7,14 @@ use candor_sim::growth::{Counts, GROWTH};
 const SEEDS: u64 = 60;
 
 #[test]
+fn an_abandoned_inflow_of_other_slots_holds_up_no_settling() {
+    GROWTH.run_many(6573..6574, 1, |result| {
+        result.unwrap_or_else(|failure| panic!("{failure}"));
+        ControlFlow::Continue(())
+    });
+}
+
+#[test]
 fn no_user_notices_a_move_and_each_account_has_one_database_after_any_forcing() {
     let mut runs = Vec::new();
     GROWTH.run_many(0..SEEDS, 4, |result| {

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use candor_mail::{Answer, AttemptId, Export, Exported, Handover, HandoverStep, Import, Query};
+use candor_mail::{
+    Answer, AttemptId, Export, Exported, Handover, HandoverStep, Import, Inflow, Query,
+};
 use candor_mail::{MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, SlotRange, SlotReport};
 use futures_util::future::{Either, select};
 
@@ -29,6 +31,8 @@ const EXTEND_CLOSURE_EVERY: Duration = Duration::from_millis(500);
 const MAX_EXTENSIONS: usize = 120;
 /// A failover of the source ends one.
 const MAX_CLOSURES: usize = 3;
+/// Longer than any one call of a living mover takes.
+const ABANDONED_AFTER_SECONDS: u32 = 15;
 /// The first takes long, so that much has changed meanwhile.
 const PASSES_WHILE_OPEN: usize = 2;
 
@@ -201,6 +205,15 @@ impl<D: Databases> Mover<D> {
             holder,
         } = recovery;
         let target = Party::of(handover.owner, reports);
+        // It is for other slots than this repair's, or it would have been cancelled.
+        if let Some(inflow) = reports[target.id.0 as usize]
+            .table
+            .as_ref()
+            .and_then(|it| it.inflow)
+        {
+            self.end_if_abandoned(target, inflow).await?;
+            return Err(MoveError::Restless);
+        }
         let copier = &Copier::new(self, holder.unwrap_or(witness), target, slots);
         self.receive(copier, handover.number, holder.is_some())
             .await?;
@@ -221,6 +234,21 @@ impl<D: Databases> Mover<D> {
             }
         }
         self.open(copier, handover).await
+    }
+
+    /// One that goes on may be another repair's, and the two would cancel each other for ever.
+    async fn end_if_abandoned(&self, target: Party, inflow: Inflow) -> Result<()> {
+        for _ in 0..ABANDONED_AFTER_SECONDS {
+            self.0.sleep(Duration::from_secs(1)).await;
+            if self.report(target.id).await?.table.and_then(|it| it.inflow) != Some(inflow) {
+                return Ok(());
+            }
+        }
+        // If its source is away, the growth's next try repairs those slots.
+        _ = self
+            .open_if_released(target.id, &self.report(target.id).await?)
+            .await;
+        self.order(target, SlotOrder::Cancel(inflow.attempt)).await
     }
 
     async fn receive(
