@@ -35,6 +35,17 @@ The test in which all three nodes retire a disk at once, through a kill, found t
 - Copies closed when the other two reported being caught up, and then had to open again for want of a serving active. The other passive had only just
   returned. Now the active must list it as an acker first.
 
-## Not done
+## A disk that hangs while a copy opens
 
-The small files (owner, layout, members, votes, placements, the manifest itself) still bypass `Disk`, so neither the fault injector nor the simulator reaches them.
+The copy's task waited for the opening, so it never heard the order to leave. It now listens after 10 s, if the disk is being retired.
+The opening may still end later, but on files that are never used again. A slow opening is not held against the disk: a long log is slow too.
+
+## The small files stay apart
+
+Owner, layout, members, votes, placements and the list of disks do not go through `Disk`. One manifest for all of them was weighed, and not built.
+
+- `owner` and `layout` must stay as they are, since their wording is what refuses an older build.
+- Votes are synced on the path of a failover, in place. Each would rewrite up to a megabyte of members.
+- One torn manifest would lose all of them together. Each has its own way back now.
+
+So the built-in injector does not reach them. The FUSE disk does, below their real calls: `test_small_files`.

@@ -208,6 +208,19 @@ class Mounts(Orders, ClusterCase):
             result = self.cluster.command(verb)
             self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
 
+    def test_a_copy_leaves_a_disk_that_hangs_while_it_is_being_opened(self):
+        node = self.start_with_mail(disks=2, faulty_disks=True)
+        (stuck,) = held_by(node, 2)
+        node.kill()
+        (node.data / "disk2").rename(self.folder / "away")
+        node.start()
+        node.admin("POST", "/v1/faults?disk=2", {"action": "slow", "delay_ms": 60_000})
+        (self.folder / "away").rename(node.data / "disk2")
+        wait_until(lambda: not any(it["fault"] for it in disks_of(node).values()), "the disks to be seen")
+        self.accepted("retire", node, 2, "--wait")
+        self.assertIn(stuck, held_by(node, 1))
+        self.assert_serves_all_mail(node)
+
     def test_a_restore_into_several_disks_is_refused(self):
         node = self.start_with_mail(disks=2)
         node.kill()

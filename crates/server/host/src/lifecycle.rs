@@ -56,9 +56,13 @@ async fn keep_opening(
             }
         };
         host.0.copies.set_running(&copy, true);
-        let folder = match host.folder_for(copy.id, folder).await {
-            Ok(folder) => folder,
-            Err(problem) => {
+        let folder = match host
+            .unless_sent_off(copy.id, host.folder_for(copy.id, folder))
+            .await
+        {
+            None => continue,
+            Some(Ok(folder)) => folder,
+            Some(Err(problem)) => {
                 copy.close(problem);
                 drop(opening);
                 pause(&host, &copy, FIRST_RETRY).await;
@@ -67,7 +71,12 @@ async fn keep_opening(
         };
         let volume = host.0.volumes.of(copy.id);
         host.0.recorder.note_disk(copy.id, &volume.path);
-        let opened = open(&host, &copy, &mut openings).await;
+        let Some(opened) = host
+            .unless_sent_off(copy.id, open(&host, &copy, &mut openings))
+            .await
+        else {
+            continue;
+        };
         volume.note_opening(copy.id, opened.is_ok());
         match opened {
             Ok(store) => {

@@ -26,6 +26,7 @@ use crate::{CopyReport, Host, lifecycle};
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const SLOW_OPENING_AFTER: Duration = Duration::from_secs(10);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
@@ -158,6 +159,37 @@ impl Host {
             }
             sleep(ASK_AGAIN_DELAY).await;
         }
+        self.end_departure(database);
+    }
+
+    /// Runs a step of opening the copy. `None` if its disk hangs, and the copy has left for another.
+    /// The step may then still end, but on files that are never opened again.
+    pub(crate) async fn unless_sent_off<T>(
+        &self,
+        database: DatabaseId,
+        step: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (volume, mut step) = (self.0.volumes.of(database), std::pin::pin!(step));
+        if let Ok(done) = timeout(SLOW_OPENING_AFTER, &mut step).await {
+            return Some(done);
+        }
+        volume.slow_to_open.lock().insert(database);
+        let done = loop {
+            tokio::select! {
+                done = &mut step => break Some(done),
+                () = self.await_departure(database) => {}
+            }
+            let switched = self.switch_disk(database, None).await;
+            self.end_departure(database);
+            if switched.is_ok() {
+                break None;
+            }
+        };
+        volume.slow_to_open.lock().remove(&database);
+        done
+    }
+
+    fn end_departure(&self, database: DatabaseId) {
         (self.0.volumes.departure)
             .send_if_modified(|it| it.take_if(|it| *it == database).is_some());
     }

@@ -50,6 +50,8 @@ pub(crate) struct Volume {
     identify: IdentifyDisk,
     /// The copies whose last opening failed.
     unopened: Mutex<BTreeSet<DatabaseId>>,
+    /// Those whose opening has gone on for long.
+    slow_to_open: Mutex<BTreeSet<DatabaseId>>,
     /// Whether it was there at the last look. `None` before the first.
     presence: watch::Sender<Option<Result<(), String>>>,
     /// Why the last copy that was to leave it, or come to it, has not.
@@ -114,6 +116,7 @@ impl Volumes {
             space_is_due: Notify::new(),
             identify,
             unopened: Mutex::default(),
+            slow_to_open: Mutex::default(),
             presence: watch::Sender::new(None),
             obstacle: Mutex::default(),
             path,

@@ -134,7 +134,9 @@ impl Host {
     pub(super) fn is_broken(&self, database: DatabaseId) -> bool {
         let volume = self.0.volumes.of(database);
         let is_unopened = volume.unopened.lock().contains(&database);
+        let is_retiring = self.0.volumes.duty(volume.number) == Duty::Retire;
         is_unopened
+            || (is_retiring && volume.slow_to_open.lock().contains(&database))
             || self.fault_of(&volume).is_some()
             || self
                 .status_of(database)
