@@ -62,6 +62,10 @@ impl<'a, S: MailService> Content<'a, S> {
         }
     }
 
+    pub fn place(&self) -> (&'a User<S>, FolderId) {
+        (self.user, self.folder)
+    }
+
     pub fn uid(&self) -> Uid {
         self.uid
     }

@@ -41,6 +41,8 @@ pub struct Decoded<'c, 'a, S> {
     stretches: Vec<Stretch>,
     stride_bytes: u64,
     marks: Bookmarks,
+    /// Once it is known.
+    pub size: Option<u64>,
 }
 
 impl<'c, 'a, S: MailService> Decoded<'c, 'a, S> {
@@ -73,6 +75,7 @@ impl<'c, 'a, S: MailService> Decoded<'c, 'a, S> {
             stretches,
             stride_bytes: LEAST_STRIDE_BYTES.max(bytes / MAX_MARKS),
             marks,
+            size: None,
         }
     }
 
@@ -89,6 +92,9 @@ impl<'c, 'a, S: MailService> Decoded<'c, 'a, S> {
 
     /// The decoded size, or `limit` if that is less.
     pub async fn reach(&mut self, limit: u64) -> Result<u64, Failure> {
+        if let Some(size) = self.size {
+            return Ok(size.min(limit));
+        }
         Ok(
             match self.next(&mut (limit.saturating_sub(1)..limit)).await? {
                 Some(_) => limit,
@@ -122,6 +128,7 @@ impl<'c, 'a, S: MailService> Decoded<'c, 'a, S> {
                 return Ok(Some(Bytes::from(block).slice(share)));
             }
         }
+        self.size = Some(mark.decoded_bytes);
         self.marks.latest[1] = mark;
         Ok(None)
     }

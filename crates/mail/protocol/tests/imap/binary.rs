@@ -1,6 +1,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use candor_mail::{Operation, Query};
+use candor_protocol::imap::Settings;
 
 use crate::support::*;
 
@@ -103,4 +104,33 @@ async fn only_imap4rev2_looks_into_a_global_message() {
         "{text}"
     );
     assert_eq!(client.section(1, "[1.TEXT]").await, "hi");
+}
+
+#[tokio::test]
+async fn a_long_part_is_measured_once_for_all_sessions() {
+    let (world, mut first) = World::with_messages(0).await;
+    let texts = [filler(3_200_000), filler(1_280_000)];
+    for text in &texts {
+        first.append("INBOX", &in_base64(text)).await;
+    }
+    for is_known in [false, true] {
+        let settings = Settings::default();
+        let builders = settings.summaries.clone();
+        let mut client = world.connect(settings).await;
+        client.log_in().await;
+        client.run("EXAMINE INBOX").await;
+        world.take_calls();
+        let sizes = [
+            "* 1 FETCH (BINARY.SIZE[1] 3200000)",
+            "* 2 FETCH (BINARY.SIZE[1] 1280000)",
+            "a OK",
+        ];
+        client.check("FETCH 1:2 BINARY.SIZE[1]", &sizes).await;
+        assert_eq!(bytes_read(&world) < 1 << 20, is_known);
+        let answer = client.run("FETCH 1 BINARY.PEEK[1]").await;
+        assert!(answer.ends_with(&format!("{{3200000}}\r\n{})\r\na OK Done\r\n", texts[0])));
+        while !builders.is_idle() {
+            tokio::task::yield_now().await;
+        }
+    }
 }

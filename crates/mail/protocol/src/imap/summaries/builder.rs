@@ -9,7 +9,7 @@ use candor_mail::{
     Answer, Change, Filling, FolderId, Operation, PIECE_BYTES, Query, SUMMARY_BLOCK_UIDS,
     SummaryPart, UidSet,
 };
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{Packing, Recipe, ask, ask_without_news, column, grams, kind_of};
 use crate::MailService;
@@ -49,6 +49,10 @@ impl Builders {
         }
     }
 
+    pub(super) fn place(&self) -> Option<OwnedSemaphorePermit> {
+        self.wishes.clone().try_acquire_owned().ok()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.wishes.available_permits() == WISHES_OF_A_NODE
     }
@@ -82,7 +86,7 @@ impl Wish {
         if Arc::strong_count(&account) > WISHES_OF_AN_ACCOUNT {
             return None;
         }
-        let place = builders.wishes.clone().try_acquire_owned().ok()?;
+        let place = builders.place()?;
         let builder = Builder {
             user: user.clone(),
             settings: settings.clone(),

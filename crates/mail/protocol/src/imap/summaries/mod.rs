@@ -7,6 +7,7 @@
 
 mod builder;
 pub mod column;
+pub mod decoded_size;
 pub mod grams;
 
 use std::collections::VecDeque;

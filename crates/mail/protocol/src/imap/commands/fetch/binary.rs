@@ -9,6 +9,7 @@ use crate::imap::connection::Connection;
 use crate::imap::content::{Content, structure_of};
 use crate::imap::decoded::{Bookmarks, Decoded};
 use crate::imap::outcome::Failure;
+use crate::imap::summaries::decoded_size::{DecodedSize, MIN_REMEMBERED_BYTES};
 use crate::imap::syntax::{Excerpt, Label, Partial};
 use crate::{MailService, Transport, pace};
 
@@ -47,13 +48,23 @@ pub async fn put(
     let stretches = structure.stretches(path).map_err(|_| UNKNOWN_ENCODING)?;
     pace::spend(size_of_val(&stretches[..])).await;
     content.besides_bytes += size_of_val(&stretches[..]) + 2 * MAX_HELD_BYTES as usize;
+    let encoded = stretches.iter().filter(|it| !it.decoder.is_plain());
+    let encoded_bytes: u64 = encoded.map(|it| it.range.end - it.range.start).sum();
+    let size = match excerpt.partial.is_none() && encoded_bytes >= MIN_REMEMBERED_BYTES {
+        true => Some(DecodedSize::look_up(content, path, encoded_bytes).await?),
+        false => None,
+    };
     let mut part = Decoded::new(content, path, stretches, bookmarks);
+    part.size = size.as_ref().and_then(|it| it.saved);
     match (excerpt.label, excerpt.partial) {
         (Label::BinarySize, _) => _ = connection.out.number(part.reach(u64::MAX).await?),
         (_, None) => put_bytes(connection, &mut part, 0..u64::MAX).await?,
         (_, Some(Partial { offset, length })) => {
             put_bytes(connection, &mut part, offset..offset.saturating_add(length)).await?;
         }
+    }
+    if let Some((size, bytes)) = size.zip(part.size) {
+        size.save(&connection.settings.summaries, bytes);
     }
     part.leave_bookmarks(bookmarks);
     Ok(())
