@@ -62,7 +62,7 @@ class Space(ClusterCase):
         seeded.start()
         self.cluster.wait_healthy()
         self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
-        self.await_held(self.cluster.others(seeded), full_mib - 24)
+        self.await_held(nodes, full_mib - 16)
 
         self.deliver(KEPT, 30, 1_000_000)
         self.assert_kept()

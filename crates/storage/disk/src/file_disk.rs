@@ -358,7 +358,10 @@ impl Disk for FileDisk {
     }
 
     fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
-        self.run(file, Operation::Write, |open| open.handle.reserve(bytes))
+        self.run(file, Operation::Write, |open| match file.kind {
+            FileKind::Pages => sparse::reserve(&open.handle, bytes),
+            _ => open.handle.reserve(bytes),
+        })
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -112,6 +112,11 @@ impl Handle {
         })?)
     }
 
+    /// `None` beyond the file's end, or if the file system cannot tell.
+    pub fn next_hole(&self, from: u64) -> Option<u64> {
+        rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(from)).ok()
+    }
+
     pub fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE;
         Ok(retry_on_intr(|| {

@@ -1,6 +1,7 @@
 //! Buffers that ask to take only one block of a page file. They read back like any other.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::handle::Handle;
@@ -8,6 +9,9 @@ use crate::{BLOCK_BYTES, Buffer, FileId, FileKind};
 
 /// A buffer is *sparse* if its first block ends with this, and all that follows is zeros.
 pub const SPARSE_MARK: &[u8] = b"the rest of this page is a hole.";
+const PAGE_BYTES: u64 = 4 * BLOCK_BYTES as u64;
+/// Finding them takes about a tenth of a second. Beyond them, only the file's end gets a reserve.
+const MAX_SOUGHT_HOLES: usize = 100_000;
 
 pub(crate) fn is_sparse(file: FileId, buffer: &Buffer) -> bool {
     let Some((first, rest)) = buffer.split_at_checked(BLOCK_BYTES) else {
@@ -15,7 +19,7 @@ pub(crate) fn is_sparse(file: FileId, buffer: &Buffer) -> bool {
     };
     file.kind == FileKind::Pages
         && first.ends_with(SPARSE_MARK)
-        && !rest.is_empty()
+        && buffer.len() as u64 == PAGE_BYTES
         && rest.iter().all(|&byte| byte == 0)
 }
 
@@ -41,4 +45,26 @@ pub(crate) fn write(
         offset = end;
     }
     Ok(())
+}
+
+/// Takes the space for these bytes of a page file, but for the holes of its sparse buffers.
+pub(crate) fn reserve(handle: &Handle, Range { mut start, end }: Range<u64>) -> io::Result<()> {
+    let (mut from, last) = (start, handle.length()?.min(end));
+    let reserve = |bytes: Range<u64>| match bytes.is_empty() {
+        true => Ok(()),
+        false => handle.reserve(bytes),
+    };
+    for _ in 0..MAX_SOUGHT_HOLES {
+        let Some(hole) = handle.next_hole(from).filter(|&it| it < last) else {
+            return reserve(start..end);
+        };
+        let page = hole - hole % PAGE_BYTES;
+        from = page + PAGE_BYTES;
+        // A page that was never written lacks its first block too.
+        if hole == page + BLOCK_BYTES as u64 {
+            reserve(start..page)?;
+            start = from;
+        }
+    }
+    reserve(last..end)
 }

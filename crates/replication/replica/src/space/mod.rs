@@ -155,12 +155,7 @@ impl SpaceGauge {
             };
             let held_bytes = holding.held_bytes.max(length);
             let end = wanted.min(held_bytes + most);
-            // A page file that has just been opened keeps its holes: their space was given back.
-            let start = match (file.kind, holding.reserved_bytes) {
-                (FileKind::Pages, 0) => length.min(end - 1),
-                (_, reserved_bytes) => reserved_bytes,
-            };
-            let reserved_bytes = match disk.reserve(file, start..end) {
+            let reserved_bytes = match disk.reserve(file, holding.reserved_bytes..end) {
                 Ok(()) => end,
                 Err(_) => holding.reserved_bytes,
             };

@@ -2,5 +2,6 @@ mod exactness;
 mod faults;
 mod honest;
 mod shortcuts;
+mod sparse;
 mod support;
 mod threads;
