@@ -41,7 +41,7 @@ These are p99s in milliseconds for seeds 1 and 2. The four runs shared one other
 
 The first two without the third ran only on an overloaded machine. The actives moved in both runs, and other reads had 256 and 4,011. They were not measured apart.
 
-**Wrong guesses.** That a job which is answered `Repairing` can be dropped. Its page then became background work until the reader was back, and a slow rebuild from the log went first.
+A job that is answered `Repairing` is not dropped at once, or its page would be background work until the reader is back.
 
 **Cost.** A round trip for each read that meets a bad page. A lone liar is suspected after 250 repairs, not 250 finds. One whose pages cannot be repaired is never suspected for a storm.
 

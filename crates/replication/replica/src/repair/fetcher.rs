@@ -50,6 +50,7 @@ pub(crate) struct Fetcher {
     turn: usize,
     asked_a_peer: bool,
     is_seeded: bool,
+    warned_peers_at: Option<Duration>,
 }
 
 impl Fetcher {
@@ -101,6 +102,7 @@ impl Fetcher {
         for (page, image) in images {
             if cx.store.patch(page, &image) == Patched::Repaired {
                 cx.cases.credit(page, RepairSource::Log);
+                self.warn_peers(cx, page);
             }
         }
         for page in pages

@@ -9,9 +9,32 @@ use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 use super::{Fetcher, RepairSource, Supplier};
 use crate::NodeId;
 use crate::context::Context;
-use crate::repair::SourceFailure;
+use crate::repair::{SourceFailure, fetch_pages};
+
+/// One find starts a sweep, which finds the rest.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Fetcher {
+    /// For a page that came from this copy's own log. The peers may have lost it too, and should find
+    /// that out while they have their log. Asking for it makes them look. The answers are not needed.
+    pub(super) fn warn_peers(&mut self, cx: &mut Context, page: PageId) {
+        if self.is_seeded
+            || cx.coordinator.known.is_none()
+            || self
+                .warned_peers_at
+                .is_some_and(|at| cx.since(at) < WARNING_INTERVAL)
+        {
+            return;
+        }
+        self.warned_peers_at = Some(cx.now);
+        for peer in cx.peers() {
+            if cx.up.contains(&peer) && self.attempts.may_try(page, Supplier::Peer(peer)) {
+                let id = cx.next_id();
+                cx.send(peer, fetch_pages(cx, id, &[page]));
+            }
+        }
+    }
+
     /// No images at all means that the peer could not look.
     pub fn peer_answered(
         &mut self,
