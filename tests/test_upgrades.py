@@ -17,6 +17,7 @@ from harness.case import ClusterCase, FaultCase
 from harness.cluster import CANDOR, address, candor
 from harness.history import OK
 from harness.load import Load
+from harness.sieve import ManageSieve
 from harness.system import wait_until
 
 BUILT = Path(__file__).parents[1] / "target/previous-level/release/candor"
@@ -221,6 +222,7 @@ class Stopping(ClusterCase):
     def test_sessions_get_a_bye_once_the_node_is_no_longer_ready(self):
         node = self.start(databases=1, users=1).nodes[0]
         resting, idling = node.imap(address(0)), node.imap(address(0))
+        managing = ManageSieve(node, address(0))
         idling.ok("SELECT INBOX")
         idling.socket.sendall(b"a IDLE\r\n")
         self.assertTrue(idling.line().startswith(b"+"))
@@ -228,4 +230,5 @@ class Stopping(ClusterCase):
         wait_until(lambda: node.http("GET", "/readyz")[0] == 503, "the node to be unready")
         for session in (resting, idling):
             self.assertRegex(session.line(), rb"^\* BYE \[UNAVAILABLE\] This server is stopping")
+        self.assertIn('BYE (TRYLATER) "This server is stopping', managing.response())
         node.await_death()

@@ -1,6 +1,6 @@
 //! Whether an operator may take a node out, for good or for a moment.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
@@ -50,26 +50,35 @@ pub fn check_drain(fleet: &Fleet, node: NodeId) -> Result<(), DrainRefusal> {
     Ok(())
 }
 
-/// A database that might stop with the node.
+/// A database that might stop with the node, or be left in one rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("database {database} would be left to rely on node {unhealthy}, whose copy is not healthy")]
-pub struct StopRisk {
-    pub database: DatabaseId,
-    pub unhealthy: NodeId,
+pub enum StopRisk {
+    #[error("database {0} would be left to rely on node {1}, whose copy is not healthy")]
+    UnhealthyCopy(DatabaseId, NodeId),
+    #[error(
+        "database {0} would be left on nodes {1} and {2}, which share a rack; see `candor fleet`"
+    )]
+    OneRack(DatabaseId, NodeId, NodeId),
 }
 
-/// None, if each database with a copy on `node` has two healthy copies elsewhere.
+/// None, if each database with a copy on `node` has two healthy copies elsewhere, in two racks.
+/// Racks do not count in a fleet that has too few of them for its copies ever to part.
 pub fn stop_risks(fleet: &Fleet, node: NodeId) -> Vec<StopRisk> {
+    let racks = BTreeMap::from_iter(fleet.nodes.iter().map(|it| (it.id, it.rack)));
+    let can_part = BTreeSet::from_iter(racks.values()).len() >= COPIES;
     let databases = (0..).map(DatabaseId).zip(&fleet.databases);
     (databases.filter(|(_, it)| it.copies.contains(&node)))
         .filter_map(|(database, it)| {
-            let mut copies = it.copies.into_iter().zip(it.is_healthy);
-            let (unhealthy, _) =
-                copies.find(|&(other, is_healthy)| other != node && !is_healthy)?;
-            Some(StopRisk {
-                database,
-                unhealthy,
-            })
+            let copies = it.copies.into_iter().zip(it.is_healthy);
+            match Vec::from_iter(copies.filter(|it| it.0 != node))[..] {
+                [(other, false), _] | [_, (other, false)] => {
+                    Some(StopRisk::UnhealthyCopy(database, other))
+                }
+                [(one, _), (other, _)] if can_part && racks.get(&one) == racks.get(&other) => {
+                    Some(StopRisk::OneRack(database, one, other))
+                }
+                _ => None,
+            }
         })
         .collect()
 }

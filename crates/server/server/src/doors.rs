@@ -257,6 +257,7 @@ impl Doors {
                 requires_tls: settings.requires_tls,
                 has_relay: config.delivery.relay.is_some(),
                 turns,
+                shedding: shutdown.imap.clone(),
             };
             tokio::spawn(sieve::serve(
                 address,

@@ -64,15 +64,19 @@ impl Shedding {
         }
     }
 
-    pub(super) fn count_session(&self) -> watch::Receiver<()> {
+    pub(crate) fn count_session(&self) -> watch::Receiver<()> {
         self.sessions.subscribe()
     }
 
     /// For a session to await while it waits for its client.
-    pub(super) async fn farewell(&self) -> Failure {
+    pub(crate) async fn await_turn(&self) {
         if let Ok(permit) = self.farewells.acquire().await {
             permit.forget();
         }
+    }
+
+    pub(super) async fn farewell(&self) -> Failure {
+        self.await_turn().await;
         Failure::Bye("[UNAVAILABLE] This server is stopping; connect again")
     }
 }

@@ -15,6 +15,7 @@ use candor_sieve::MAX_REDIRECTS;
 use tokio::time::Instant;
 
 use crate::filter::{Turns, check_upload, offered_extensions};
+use crate::imap::Shedding;
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
 use crate::{Denial, Login, MailService, Tls, Transport};
@@ -35,6 +36,8 @@ pub struct Settings {
     pub has_relay: bool,
     /// The same as for deliveries.
     pub turns: Turns,
+    /// The same as for IMAP.
+    pub shedding: Shedding,
 }
 
 struct Session<T, S, L> {
@@ -53,6 +56,7 @@ pub async fn serve(
     service: impl MailService,
     login: impl Login,
 ) {
+    let _counted = settings.shedding.count_session();
     let mut session = Session {
         connection: Connection::new(stream, WRITE_TIMEOUT).with_lines_of(MAX_RESPONSE_BYTES),
         settings,
@@ -70,7 +74,11 @@ pub async fn serve(
         Ending::TooManyErrors => session
             .connection
             .put_line("BYE \"Too many errors, or too long a line\""),
-        Ending::Quit | Ending::ShuttingDown => {}
+        Ending::ShuttingDown => {
+            (session.connection)
+                .put_line("BYE (TRYLATER) \"This server is stopping; connect again\"");
+        }
+        Ending::Quit => {}
         Ending::Closed | Ending::Broken(_) => return,
     }
     _ = session.connection.close().await;
@@ -102,7 +110,12 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             None => (MAX_RESPONSE_BYTES, self.login_deadline),
         };
         tokio::task::coop::consume_budget().await;
-        read_words(&mut self.connection, bytes, deadline).await
+        // A reply that the stop cut short would be sent twice.
+        self.connection.flush().await?;
+        tokio::select! {
+            words = read_words(&mut self.connection, bytes, deadline) => words,
+            () = self.settings.shedding.await_turn() => Err(Ending::ShuttingDown),
+        }
     }
 
     async fn command(&mut self, words: &[Vec<u8>]) -> Result<Status, Ending> {

@@ -192,3 +192,19 @@ fn refusals_name_what_would_be_short() {
     assert_eq!(stop_risks(&world.fleet, NodeId(1)), []);
     assert_eq!(stop_risks(&world.fleet, NodeId(4)).len(), 5);
 }
+
+#[test]
+fn no_stop_may_leave_a_database_in_one_rack_unless_the_fleet_has_too_few() {
+    let risks = |racks: &[usize], node| {
+        let mut fleet = World::new(&[1; 4], 1).fleet;
+        fleet.databases[0].copies = [0, 1, 2].map(NodeId);
+        for (node, &rack) in fleet.nodes.iter_mut().zip(racks) {
+            node.rack = RackId(rack as u32);
+        }
+        stop_risks(&fleet, NodeId(node))
+    };
+    let one_rack = StopRisk::OneRack(DatabaseId(0), NodeId(0), NodeId(1));
+    assert_eq!(risks(&[0, 0, 1, 2], 2), [one_rack]);
+    assert_eq!(risks(&[0, 0, 1, 2], 0), []);
+    assert_eq!(risks(&[0, 0, 1, 1], 2), []);
+}
