@@ -135,7 +135,15 @@ impl Run {
             join(troubled, join_all(users.iter().map(work))).await;
             join_all(users.iter().map(User::compare_all)).await;
         };
-        race(checked, self.open_what_is_released()).await;
+        // A real growth never stands still for long: the next node takes over, and begins with this.
+        let taken_over = async {
+            world
+                .until(|_| (ends_early && is_over.get()).then_some(()))
+                .await;
+            world.sleep(std::time::Duration::from_secs(5)).await;
+            _ = Mover(world).repair().await;
+        };
+        race(checked, join(self.open_what_is_released(), taken_over)).await;
         if !ends_early {
             self.check_whole_databases().await;
         }
