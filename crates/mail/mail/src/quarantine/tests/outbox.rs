@@ -10,6 +10,16 @@ fn marked(mark: u8) -> NewMessage {
     }
 }
 
+fn with_the_first_of_two_redirects_lost() -> Trio {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
+    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
+    trio.restart();
+    trio.lose(&[trio.body_page(b'q')]);
+    trio.scrub_until_named(1);
+    trio
+}
+
 #[test]
 fn a_schedule_that_is_lost_is_made_anew_from_the_accounts() {
     let (mut trio, _) = with_mail();
@@ -29,12 +39,7 @@ fn a_schedule_that_is_lost_is_made_anew_from_the_accounts() {
 
 #[test]
 fn a_redirect_whose_message_is_lost_can_be_given_up_and_no_other() {
-    let (mut trio, _) = with_mail();
-    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
-    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
-    trio.restart();
-    trio.lose(&[trio.body_page(b'q')]);
-    trio.scrub_until_named(1);
+    let mut trio = with_the_first_of_two_redirects_lost();
     trio.run_for(600 * SECOND);
     assert_eq!(trio.quarantined(), [ANN]);
     let give_up = |number| Change::GiveUpRedirect {
@@ -71,12 +76,7 @@ fn a_database_without_redirects_asks_for_nothing() {
 
 #[test]
 fn a_mailbox_that_is_quarantined_while_the_schedule_is_made_anew_joins_it_later() {
-    let (mut trio, _) = with_mail();
-    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
-    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
-    trio.restart();
-    trio.lose(&[trio.body_page(b'q')]);
-    trio.scrub_until_named(1);
+    let mut trio = with_the_first_of_two_redirects_lost();
     trio.run_for(600 * SECOND);
     trio.restart();
     trio.lose(&[crate::account::graveyard::TREE.root()]);
@@ -95,12 +95,7 @@ fn a_mailbox_that_is_quarantined_while_the_schedule_is_made_anew_joins_it_later(
 
 #[test]
 fn a_quarantined_mailbox_sends_the_redirects_that_it_can_read_and_nothing_new() {
-    let (mut trio, _) = with_mail();
-    trio.change(ANN, queue(&[1], marked(b'q'))).unwrap();
-    trio.change(ANN, queue(&[2], marked(b'r'))).unwrap();
-    trio.restart();
-    trio.lose(&[trio.body_page(b'q')]);
-    trio.scrub_until_named(1);
+    let mut trio = with_the_first_of_two_redirects_lost();
     let (id, unix_seconds) = (redirect(2).id, 2000);
     let note = |id, step| Change::NoteSending { id, step };
     let edit = |step| Change::EditOutbox { id, step };
