@@ -49,6 +49,7 @@ class Plan:
             *([] if self.is_quick else slow_builds),
             step("rustfmt", "cargo fmt --all --check"),
             step("lint-python", "scripts/lint-python", PACKAGES),
+            step("lint-console", "scripts/lint-console", PACKAGES),
             # These two share the folder of the test binaries, and cargo's lock on it.
             step("doc-tests", f"{CARGO_TEST} --doc", TEST_BINARIES, niceness=BUILD_NICENESS),
             step("clippy", CLIPPY, TEST_BINARIES, PACKAGES, niceness=BUILD_NICENESS),

@@ -4,6 +4,7 @@ pub mod access;
 pub mod archive;
 pub mod chores;
 mod connection;
+mod console;
 pub mod coordinator;
 mod disks;
 pub mod doubt;

@@ -117,6 +117,6 @@ impl Admin {
             let guard = middleware::from_fn_with_state(guard, guard::check);
             router = router.route(path, handler.route_layer(guard));
         }
-        router.with_state(admin)
+        router.merge(crate::console::routes()).with_state(admin)
     }
 }

@@ -1,0 +1,45 @@
+// One user's account and history.
+
+import { aside, element, fact, missing, moment, number, size, table, warning } from "./view.js";
+
+/** @param {import("./api.js").User} user */
+export function account(user) {
+  const place = [fact("Account", user.address), fact("Database", user.database)];
+  if (!user.available) return [...place, fact("State", "its database does not answer")];
+  return [
+    ...place,
+    fact("State", user.suspended ? "suspended" : "active"),
+    fact("Messages", number(user.messages)),
+    fact("Size", size(user.bytes)),
+    fact("Quota", user.quota_bytes === null ? "none" : size(user.quota_bytes)),
+  ];
+}
+
+/** @param {import("./api.js").AccountHistory} found */
+export function history({ events, more, unanswered, dropped }) {
+  const heads = ["Time (UTC)", "Event", "Outcome", "Node", "Client", "Details"];
+  return [
+    element("h2", "", "History"),
+    missing(unanswered),
+    dropped > 0 && warning(`The nodes could not record ${number(dropped)} events, of any account.`),
+    events.length > 0 ? table(heads, events.map(row)) : aside("No events are on record."),
+    more && aside("These are the newest. Narrow the search, or use `candor user history`."),
+  ];
+}
+
+/** @param {import("./api.js").AccountEvent} event */
+function row({ time, event, outcome, node, client, account: _, ...rest }) {
+  // `bdi` keeps a right-to-left name from reordering its neighbours.
+  const details = Object.entries(rest).map(([name, value]) =>
+    element("span", "detail", element("span", "faint", `${name} `), element("bdi", "", plain(value))),
+  );
+  return [moment(time), event, outcome, node, client, element("div", "", ...details)];
+}
+
+/** @type {(value: unknown) => string} */
+function plain(value) {
+  if (Array.isArray(value)) return value.map(plain).join("; ") || "none";
+  if (value === null || typeof value !== "object") return String(value);
+  const fields = Object.entries(value).map(([name, inner]) => `${name} ${plain(inner)}`);
+  return fields.join(", ");
+}

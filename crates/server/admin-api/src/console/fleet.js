@@ -1,0 +1,137 @@
+// The fleet's page, and the list of the disks' faults.
+
+import { aside, element, fact, missing, moment, number, show, size, table } from "./view.js";
+
+/** @typedef {import("./api.js").Overview} Overview */
+/** @typedef {import("./api.js").Member} Member */
+
+const MAX_ROWS = 50;
+
+/** @type {number | undefined} */
+let chosenNode;
+
+/** @param {Overview} fleet */
+export function showOverview(fleet) {
+  const unlisted = fleet.problem_count - fleet.problems.length;
+  const problems = fleet.problems.map((it) => element("p", `marked ${it.severity}`, it.text));
+  document.title = `Candor: ${fleet.verdict}`;
+  show("verdict", element("h1", `marked ${fleet.verdict}`, fleet.headline));
+  show("problems", ...problems, unlisted > 0 && aside(`And ${number(unlisted)} more.`));
+  show("facts", ...facts(fleet));
+  show("moves", ...moves(fleet));
+  showNodes(fleet);
+}
+
+/** @type {(fleet: Overview, id: number) => void} */
+export function chooseNode(fleet, id) {
+  chosenNode = id === chosenNode ? undefined : id;
+  showNodes(fleet);
+}
+
+/** @param {Overview} fleet */
+function facts({ databases, nodes, upgrade, archive, growth, coordinator }) {
+  /** @param {"pages_pending" | "pages_repaired"} count */
+  const total = (count) => number(nodes.reduce((sum, node) => sum + node[count], 0));
+  const liars = nodes.flatMap((node) =>
+    node.disks.filter((it) => it.lies).map((it) => `node ${node.id}, disk ${it.disk}`),
+  );
+  const versions = [...new Set(nodes.flatMap((it) => it.version ?? []))].join(", ");
+  const online = `${number(databases.online)} of ${number(databases.total)} online`;
+  const lag = typeof archive?.lag_ms === "number" ? `${number(archive.lag_ms / 1000)} s behind` : "unknown";
+  return [
+    fact("Databases", `${online}, ${number(databases.healthy)} healthy`),
+    growth && fact("Growing to", `${number(growth.to)} databases`),
+    fact("Lying disks", liars.join("; ") || "none"),
+    fact("Damaged pages", `${total("pages_pending")} to repair, ${total("pages_repaired")} repaired`),
+    fact(upgrade.under_way ? "Upgrade under way" : "Release", `${versions}, level ${upgrade.level}`),
+    fact("Archive", archive ? lag : "none"),
+    fact("Coordinator", coordinator.replace("_", "-")),
+  ];
+}
+
+/** @param {Overview} fleet */
+function showNodes({ nodes }) {
+  // Without racks, each node counts as one of its own.
+  const rackOf = (/** @type {Member} */ { id, rack }) => (rack && rack !== `node ${id}` ? rack : "");
+  const names = [...new Set(nodes.map(rackOf))];
+  names.sort(new Intl.Collator("en", { numeric: true }).compare);
+  const racks = names.map((name) => {
+    const tiles = nodes.filter((it) => rackOf(it) === name).map(tile);
+    return element("div", "rack", element("span", "", name || "no rack"), element("div", "", ...tiles));
+  });
+  show("racks", ...racks);
+  show("node", ...nodes.filter((it) => it.id === chosenNode).flatMap(details));
+}
+
+/** @param {Member} node */
+function condition({ state, disks, pages_pending }) {
+  if (disks.some((it) => it.lies)) return "lying";
+  if (disks.some((it) => it.fault)) return "failing";
+  return state === "up" && pages_pending > 0 ? "repairing" : state;
+}
+
+/** @param {Member} node */
+function tile(node) {
+  const state = condition(node);
+  const made = element("button", `marked ${state}`, element("strong", "", node.id), state !== "up" && ` ${state}`);
+  made.dataset.node = String(node.id);
+  made.ariaPressed = String(node.id === chosenNode);
+  return made;
+}
+
+/** @param {Member} node */
+function details(node) {
+  const rows = node.disks.map((it) => [
+    `${it.disk} ${it.path ?? ""}`,
+    it.lies ? "keeps lying" : (it.fault ?? it.state),
+    it.copies,
+    size(it.free_bytes),
+    number(it.pages_pending),
+    number(it.pages_repaired),
+  ]);
+  return [
+    element("h2", "", `Node ${node.id} is ${node.state}`),
+    aside(`Copies: ${node.copies}. Active: ${node.actives}. Release: ${node.version ?? "unknown"}.`),
+    table(["Disk", "State", "Copies", "Free", "To repair", "Repaired"], rows),
+  ];
+}
+
+/** @param {Overview} fleet */
+function moves({ moves, rebalancing }) {
+  const rows = moves
+    .slice(0, MAX_ROWS)
+    .map((it) => [it.database, it.from, it.to, it.stage, `${number(it.pages_done)} of ${number(it.pages)}`]);
+  return [
+    element("h2", "", `${rebalancing ? "Rebalancing. " : ""}Copies that are moving: ${moves.length}`),
+    rows.length > 0 && table(["Database", "From node", "To node", "Stage", "Pages"], rows),
+  ];
+}
+
+/** @param {import("./api.js").Timings} timings */
+export function waits({ operations, nodes, unanswered }) {
+  const rows = operations.map((it) => [it.operation, ...[it.count, it.failed, it.p50_ms, it.p99_ms].map(number)]);
+  const [slowest] = nodes.filter((it) => it.count > 0).sort((a, b) => b.p99_ms - a.p99_ms);
+  return [
+    rows.length > 0 ? table(["Operation", "Count", "Failed", "p50, ms", "p99, ms"], rows) : aside("No requests."),
+    slowest && aside(`Node ${slowest.node} is the slowest, with a p99 of ${number(slowest.p99_ms)} ms.`),
+    missing(unanswered),
+  ];
+}
+
+/** @param {import("./api.js").Quarantine} held */
+export function quarantine({ mailboxes, mailbox_count }) {
+  const rows = mailboxes.slice(0, MAX_ROWS).map((it) => [it.address, it.database, it.reason]);
+  const heading = element("h2", "", `Mailboxes in quarantine: ${number(mailbox_count)}`);
+  return mailbox_count > 0 ? [heading, table(["Address", "Database", "Why"], rows)] : [];
+}
+
+/** @param {import("./api.js").Incidents} found */
+export function incidents({ incidents, unanswered }) {
+  const rows = incidents.map((it) => {
+    const isPage = typeof it.page === "number";
+    const repair = it.source ? `from ${it.source}, in ${number(it.took_ms)} ms` : isPage && "NO SOURCE";
+    return [moment(it.time), it.node, it.database, isPage ? `page ${it.page}` : it.file, it.kind, it.detail ?? repair];
+  });
+  const heads = ["Time (UTC)", "Node", "Database", "Place", "Kind", "Repair"];
+  return [missing(unanswered), rows.length > 0 ? table(heads, rows) : aside("No faults are on record.")];
+}
