@@ -55,7 +55,7 @@ class Spread(ClusterCase):
         manifest = out / "cluster.json"
         seen = self.step("watch", "--cluster", manifest, "--start-at", 0, "--seconds", 120, "--until-healthy")
         self.assertIn("nodes up 3, online 3", seen)
-        (out / "users").write_text(self.step("accounts", 2 * USERS))
+        (out / "users").write_text(self.step("accounts", 20))
         self.assertEqual(candor("user", "import", out / "users", "--config", out / "node1.toml").returncode, 0)
 
         start_at = int(time.time()) + 10

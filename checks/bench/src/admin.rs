@@ -134,6 +134,12 @@ impl Admin {
         self.send(Method::POST, "passwd-file", body).await.map(drop)
     }
 
+    /// Makes accounts as if each had logged in before, without the cost of hashing.
+    pub async fn add_test_users(&self, addresses: &[String], password: &str) -> anyhow::Result<()> {
+        let body = Some(json!({ "addresses": addresses, "password": password }));
+        self.send(Method::PUT, "test-users", body).await.map(drop)
+    }
+
     pub async fn fault(&self, order: Value) -> anyhow::Result<()> {
         self.send(Method::POST, "faults", Some(order)).await?;
         Ok(())

@@ -1,5 +1,6 @@
 //! The users, and their operations. An error from here is a wrong answer or none, and ends the run.
 
+mod audit;
 mod idlers;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,7 +28,7 @@ const MAX_SESSIONS_A_USER: usize = 16;
 const MAX_SENDERS: usize = 384;
 const LISTED_MESSAGES: usize = 50;
 const SYNCED_MESSAGES: usize = 200;
-const AUDITED_AT_ONCE: usize = 50;
+const MAX_SMALL_BYTES: usize = 2048;
 /// Writing a larger letter would hold up the other operations of its thread.
 const MAX_INLINE_BYTES: usize = 256 << 10;
 
@@ -71,7 +72,8 @@ enum Knowing {
 
 /// What to do, with the messages for it claimed.
 enum Plan {
-    Deliver(Vec<UserId>),
+    /// With the greatest size that the letter may have.
+    Deliver(Vec<UserId>, usize),
     Fetch(Items, Vec<Uid>),
     Flag(Uid, bool),
     Expunge(Uid),
@@ -182,7 +184,12 @@ impl Users {
 
     /// Returns the message's size.
     pub async fn deliver_one(&self, to: UserId) -> anyhow::Result<usize> {
-        self.carry_out(to, Plan::Deliver(vec![to])).await
+        self.carry_out(to, Plan::Deliver(vec![to], usize::MAX))
+            .await
+    }
+
+    pub async fn deliver_small(&self, to: UserId) -> anyhow::Result<usize> {
+        (self.carry_out(to, Plan::Deliver(vec![to], MAX_SMALL_BYTES))).await
     }
 
     /// Leaves the user with a session. It lists the newest mail, since some servers parse a message
@@ -220,7 +227,7 @@ impl Users {
                         recipients.push(other);
                     }
                 }
-                Plan::Deliver(recipients)
+                Plan::Deliver(recipients, usize::MAX)
             }
             Kind::Open => Plan::Fetch(Items::Body, mailbox().hold_one(random)),
             Kind::List => Plan::Fetch(Items::Summary, mailbox().hold_newest(LISTED_MESSAGES)),
@@ -239,7 +246,9 @@ impl Users {
         let user = &self.all[user.0];
         let work = async {
             match plan {
-                Plan::Deliver(recipients) => return Ok(self.deliver(user.door, &recipients).await),
+                Plan::Deliver(to, max_bytes) => {
+                    return Ok(self.deliver(user.door, &to, max_bytes).await);
+                }
                 Plan::Fetch(items, uids) => {
                     let bytes = self.fetch(user, items, &uids).await?;
                     user.mailbox.lock().release(&uids);
@@ -258,7 +267,7 @@ impl Users {
         outcome.flatten().with_context(|| user.address.clone())
     }
 
-    async fn deliver(&self, door: usize, recipients: &[UserId]) -> usize {
+    async fn deliver(&self, door: usize, recipients: &[UserId], max_bytes: usize) -> usize {
         let users = || recipients.iter().map(|user| &self.all[user.0]);
         let addresses: Vec<_> = users().map(|user| user.address.as_str()).collect();
         let pool = &self.senders[door];
@@ -270,6 +279,9 @@ impl Users {
                 seed: self.seed,
                 id,
             };
+            if letter.approximate_bytes() > max_bytes {
+                continue;
+            }
             let bytes = match letter.approximate_bytes() <= MAX_INLINE_BYTES {
                 true => letter.write(),
                 false => spawn_blocking(move || letter.write())
@@ -413,37 +425,5 @@ impl Users {
                 }
             }
         }
-    }
-
-    /// Once all is quiet: reads every byte and flag of the inbox, on a new connection.
-    pub async fn audit(&self, user: UserId) -> anyhow::Result<()> {
-        self.audit_with(user, Items::Everything).await
-    }
-
-    /// The same, but it only lists the messages that [`Self::double_inbox`] made.
-    pub async fn audit_deliveries(&self, user: UserId) -> anyhow::Result<()> {
-        self.audit_with(user, Items::Summary).await
-    }
-
-    async fn audit_with(&self, user: UserId, of_copies: Items) -> anyhow::Result<()> {
-        let user = &self.all[user.0];
-        user.sessions.close_idle();
-        let work = async {
-            timeout(RETRY_TIMEOUT, self.converse(user, Knowing::Everything, &[])).await??;
-            let session = user.sessions.take().context("no session")?;
-            let uids = user.mailbox.lock().begin_audit(session.imap.exists())?;
-            user.sessions.keep(session);
-            let (copies, delivered): (Vec<_>, _) =
-                (uids.into_iter()).partition(|&uid| user.mailbox.lock().is_copy(uid));
-            for (items, uids) in [(Items::Everything, delivered), (of_copies, copies)] {
-                for some in uids.chunks(AUDITED_AT_ONCE) {
-                    timeout(RETRY_TIMEOUT, self.fetch(user, items, some)).await??;
-                }
-            }
-            user.sessions.close_idle();
-            user.mailbox.lock().end_audit()
-        };
-        work.await
-            .with_context(|| format!("the audit of {}", user.address))
     }
 }

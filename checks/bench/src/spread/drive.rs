@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Fleet;
 use super::record::{Outcome, Record, Route, Run, SLICES_A_SECOND, Work};
-use crate::cluster::{Cluster, allow_many_connections, user_address};
+use crate::cluster::{Cluster, PASSWORD, allow_many_connections, user_address};
 use crate::load::{Arrivals, UserId};
 use crate::mixes::connections::Door;
 use crate::mixes::loops::{fill_inbox, for_each_user};
@@ -30,6 +30,7 @@ const SKEW: f64 = 0.5;
 const MAX_DOORS: usize = 8;
 /// A node with more under way is sent nothing, as a balancer would do. Those operations are counted.
 const MAX_UNDER_WAY_A_DOOR: usize = 1000;
+const ACCOUNTS_A_REQUEST: usize = 100_000;
 const USERS_AT_ONCE: usize = 32;
 const IDLER_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILURES_TO_KEEP: usize = 5;
@@ -43,9 +44,9 @@ pub struct Options {
     share: u32,
     #[command(flatten)]
     run: Run,
-    /// The accounts in each share, which must exist and have no mail. The first 2,000 stay connected
-    /// and get hundreds to thousands of messages. The others get mail and log in
-    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(10..))]
+    /// The accounts in each share, which are made if need be, and must have no mail. The first 2,000
+    /// stay connected, and get hundreds to thousands of messages. The others get mail and log in
+    #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u32).range(10..))]
     users: u32,
     /// The number of share 0's first account. A second run on one fleet needs new accounts
     #[arg(long, default_value_t = 0)]
@@ -115,15 +116,19 @@ impl Driver {
         let doors = (0..door_count).map(|it| all_doors[place_of(it)].clone());
         let door_of = (0..door_count).cycle().take(count).collect();
         let seed = getrandom::u64()?;
-        say(&format!("seed {seed}; looking the accounts up"));
+        say(&format!("seed {seed}; making the accounts"));
         let mut users = Users::new(Mix::Provider, seed, SKEW, doors.collect(), door_of);
         users.number_from(first);
         users.doors.learn_names(cluster)?;
 
         let admin = cluster.admin(cluster.nodes[place_of(0)].id);
+        let addresses = Vec::from_iter((first..first + count).map(user_address));
+        for some in addresses.chunks(ACCOUNTS_A_REQUEST) {
+            admin.add_test_users(some, PASSWORD).await?;
+        }
         let databases = &admin.status().await?.databases;
-        let route = async |user| {
-            let database = admin.database_of(&user_address(first + user)).await?;
+        let route = async |user: usize| {
+            let database = admin.database_of(&addresses[user]).await?;
             let home = databases.get(database as usize).and_then(|it| it.preferred);
             anyhow::Ok(Route {
                 entry: (options.run).group_of(cluster.nodes[place_of(user % door_count)].id),
@@ -141,13 +146,12 @@ impl Driver {
         })
     }
 
-    /// The first login also gives each account a password hash of its own.
     async fn load_mail(&self) -> anyhow::Result<()> {
         let load = |users: Arc<Users>, user: UserId| async move {
             if user.0 < Mix::Provider.connected_users() {
                 return fill_inbox(users, user).await;
             }
-            users.deliver_one(user).await?;
+            users.deliver_small(user).await?;
             users.log_in_once(user).await
         };
         for_each_user(&self.users, 0..self.users.count(), load).await

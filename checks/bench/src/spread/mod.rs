@@ -17,11 +17,13 @@ use crate::scale::passwd_line;
 use crate::sick_server::recover;
 use record::Record;
 
+const FIRST_UNUSED_ACCOUNT: usize = 1_000_000_000;
+
 #[derive(clap::Subcommand)]
 pub enum Step {
     /// Write each server's config and certificates, and cluster.json for the other steps
     Setup(setup::Options),
-    /// Print a passwd-file for `candor user import`
+    /// Print a passwd-file for `candor user import`, with accounts that no driver uses
     Accounts { count: usize },
     /// Print the fleet's state whenever it changes
     Watch(watch::Options),
@@ -56,7 +58,9 @@ pub async fn run(step: Step) -> anyhow::Result<bool> {
         Step::Setup(options) => setup::run(&options)?,
         Step::Accounts { count } => {
             let mut output = BufWriter::new(std::io::stdout());
-            (0..count).try_for_each(|it| output.write_all(passwd_line(it).as_bytes()))?;
+            for number in (FIRST_UNUSED_ACCOUNT..).take(count) {
+                output.write_all(passwd_line(number).as_bytes())?;
+            }
             output.flush()?;
         }
         Step::Watch(options) => return watch::run(&options).await,

@@ -1,0 +1,43 @@
+//! Reading an inbox back at the end of a run.
+
+use anyhow::Context;
+use tokio::time::timeout;
+
+use super::{Items, Knowing, RETRY_TIMEOUT, Users};
+use crate::load::UserId;
+
+const AUDITED_AT_ONCE: usize = 50;
+
+impl Users {
+    /// Once all is quiet: reads every byte and flag of the inbox, on a new connection.
+    pub async fn audit(&self, user: UserId) -> anyhow::Result<()> {
+        self.audit_with(user, Items::Everything).await
+    }
+
+    /// The same, but it only lists the messages that [`Self::double_inbox`] made.
+    pub async fn audit_deliveries(&self, user: UserId) -> anyhow::Result<()> {
+        self.audit_with(user, Items::Summary).await
+    }
+
+    async fn audit_with(&self, user: UserId, of_copies: Items) -> anyhow::Result<()> {
+        let user = &self.all[user.0];
+        user.sessions.close_idle();
+        let work = async {
+            timeout(RETRY_TIMEOUT, self.converse(user, Knowing::Everything, &[])).await??;
+            let session = user.sessions.take().context("no session")?;
+            let uids = user.mailbox.lock().begin_audit(session.imap.exists())?;
+            user.sessions.keep(session);
+            let (copies, delivered): (Vec<_>, _) =
+                (uids.into_iter()).partition(|&uid| user.mailbox.lock().is_copy(uid));
+            for (items, uids) in [(Items::Everything, delivered), (of_copies, copies)] {
+                for some in uids.chunks(AUDITED_AT_ONCE) {
+                    timeout(RETRY_TIMEOUT, self.fetch(user, items, some)).await??;
+                }
+            }
+            user.sessions.close_idle();
+            user.mailbox.lock().end_audit()
+        };
+        work.await
+            .with_context(|| format!("the audit of {}", user.address))
+    }
+}
