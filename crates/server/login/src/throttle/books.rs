@@ -97,12 +97,19 @@ pub struct Standing {
     pub last_wrong: Option<Fingerprint>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Held {
+    by_all: u32,
+    /// Only these make others wait. The rest are never refused, so they might as well have come later.
+    by_limited: u32,
+}
+
 pub struct Books {
     paid_off_at: Cache<Key, Instant>,
     /// The sums of `holds`.
-    held: HashMap<Key, u32>,
-    /// Undecided attempts, with their prices.
-    holds: HashMap<Ticket, (Debtor, u32)>,
+    held: HashMap<Key, Held>,
+    /// Undecided attempts, with their prices and whether they are limited.
+    holds: HashMap<Ticket, (Debtor, u32, bool)>,
     /// Oldest first. Settled ones stay until they are at the front.
     expiries: VecDeque<(Instant, Ticket)>,
     familiar: Cache<Key, ()>,
@@ -181,10 +188,11 @@ impl Books {
         self.release(ticket);
         let (liable, terms) = debtor.liable();
         let exposure = self.exposure(liable, terms, now);
-        if is_limited && self.debt(liable, terms, now) >= terms.credit {
+        let debt = self.debt(liable, terms, now);
+        if is_limited && debt >= terms.credit {
             return Reply::Refused;
         }
-        if is_limited && exposure >= terms.credit {
+        if is_limited && debt + self.held_of(liable).by_limited >= terms.credit {
             return Reply::Wait;
         }
         let is_familiar = self.familiar.get(&liable).is_some();
@@ -197,9 +205,11 @@ impl Books {
             _ => 1,
         };
         for (key, _, stake) in debtor.stakes(price) {
-            *self.held.entry(key).or_default() += stake;
+            let held = self.held.entry(key).or_default();
+            held.by_all += stake;
+            held.by_limited += stake * u32::from(is_limited);
         }
-        self.holds.insert(ticket, (debtor, price));
+        self.holds.insert(ticket, (debtor, price, is_limited));
         self.expiries.push_back((now + HOLD_LIFETIME, ticket));
         Reply::Held(Standing {
             exposure,
@@ -210,13 +220,14 @@ impl Books {
     }
 
     fn release(&mut self, ticket: Ticket) {
-        let Some((debtor, price)) = self.holds.remove(&ticket) else {
+        let Some((debtor, price, is_limited)) = self.holds.remove(&ticket) else {
             return;
         };
         for (key, _, stake) in debtor.stakes(price) {
             let held = self.held.get_mut(&key).expect("a stake is held");
-            *held -= stake;
-            if *held == 0 {
+            held.by_all -= stake;
+            held.by_limited -= stake * u32::from(is_limited);
+            if held.by_all == 0 {
                 self.held.remove(&key);
             }
         }
@@ -246,7 +257,11 @@ impl Books {
     }
 
     fn exposure(&self, key: Key, terms: Terms, now: Instant) -> u32 {
-        self.debt(key, terms, now) + self.held.get(&key).unwrap_or(&0)
+        self.debt(key, terms, now) + self.held_of(key).by_all
+    }
+
+    fn held_of(&self, key: Key) -> Held {
+        self.held.get(&key).copied().unwrap_or_default()
     }
 
     fn charge(&mut self, key: Key, terms: Terms, failures: u32, now: Instant) {

@@ -117,3 +117,19 @@ async fn a_newcomer_goes_before_a_neighbour_who_guesses_at_a_familiar_account() 
     let guesser = begin(&throttle, "192.0.2.1", "ann").await.unwrap();
     assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank < guesser.rank);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_logins_of_regulars_neither_delay_a_newcomer_nor_win_strangers_more_guesses() {
+    let (throttle, mut undecided) = (alone(true), Vec::new());
+    for regular in (0..ORIGIN.credit).map(|number| format!("regular{number}")) {
+        assert!(logs_in(&throttle, "192.0.2.1", &regular).await);
+        undecided.push(begin(&throttle, "192.0.2.1", &regular).await.unwrap());
+    }
+    let began = Instant::now();
+    assert!(logs_in(&throttle, "192.0.2.1", "ann").await);
+    assert_eq!(began.elapsed(), HASHING);
+    let spray = |number| ("192.0.2.1".into(), format!("user{number}"));
+    assert_eq!(guesses(&throttle, spray).await, ORIGIN.credit);
+    undecided.into_iter().for_each(Attempt::succeed);
+    assert!(throttle.ledger.own.lock().holds_nothing());
+}
