@@ -5,15 +5,22 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+
+/// A server that dies resets thousands of connections at once, and a lost reset is not sent again.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(45);
 
 pub struct QuickAck(TcpStream);
 
 impl QuickAck {
     pub async fn connect(server: SocketAddr) -> anyhow::Result<Self> {
-        crate::connect(server).await.map(Self)
+        let stream = crate::connect(server).await?;
+        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        Ok(Self(stream))
     }
 }
 

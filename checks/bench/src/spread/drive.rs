@@ -10,6 +10,7 @@ use clap::value_parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -112,10 +113,13 @@ impl Driver {
         let (share, count) = (options.share as usize, options.users as usize);
         let (first, nodes) = (options.first_account + share * count, cluster.nodes.len());
         let (all_doors, door_count) = (Door::all_of(cluster)?, nodes.min(MAX_DOORS));
-        let place_of = |door: usize| (share + door * nodes / door_count) % nodes;
+        let places = (0..door_count).map(|door| (share + door * nodes / door_count) % nodes);
+        let (mut places, seed) = (Vec::from_iter(places), getrandom::u64()?);
+        // So that the clients of a dead node do not all go to the same neighbour.
+        places[1..].shuffle(&mut ChaCha8Rng::seed_from_u64(!seed));
+        let place_of = |door: usize| places[door];
         let doors = (0..door_count).map(|it| all_doors[place_of(it)].clone());
         let door_of = (0..door_count).cycle().take(count).collect();
-        let seed = getrandom::u64()?;
         say(&format!("seed {seed}; making the accounts"));
         let mut users = Users::new(Mix::Provider, seed, SKEW, doors.collect(), door_of);
         users.number_from(first);

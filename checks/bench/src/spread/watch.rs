@@ -51,8 +51,13 @@ pub async fn run(options: &Options) -> anyhow::Result<bool> {
 
 fn describe(status: &Status) -> String {
     let online = status.databases.iter().filter(|it| it.active.is_some());
-    let suspects = (status.nodes.iter())
-        .filter_map(|it| Some(format!(", suspect {} {}", it.id, it.suspected.as_ref()?)));
+    let suspects = (status.nodes.iter()).filter_map(|it| {
+        Some(format!(
+            ", suspect {} {}",
+            it.id,
+            it.suspected.as_ref()?["symptom"]
+        ))
+    });
     format!(
         "nodes up {}, online {}, away from home {}, sum of epochs {}, copies unwell {}{}",
         status.nodes.iter().filter(|it| it.up).count(),
