@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from types import SimpleNamespace
 
 from harness import mail
@@ -78,6 +79,30 @@ class Site(MigrationCase):
         for subject in ("Bill 7", "new"):
             self.node.lmtp().deliver(USER, mail.message(subject))
         self.assertEqual((fetchmail(home, pop3, USER, "--keep"), len(self.here().bodies("INBOX.Bills"))), (1, 2))
+
+    def test_a_script_that_comes_after_the_cut_over_is_made_active_only_once(self):
+        self.begin().ok("APPEND INBOX", mail.message("first"))
+        self.migrate(*self.arguments(self.old), "--final")
+        (self.home / ".dovecot.sieve").write_text("keep;")
+        self.old.adopt(USER)
+        for expected in ('"dovecot.orig" ACTIVE', '"dovecot.orig"'):
+            self.migrate(*self.arguments(self.old), "--scripts-from", f"home:{self.home}")
+            self.assertEqual(self.scripts(), [expected])
+            ManageSieve(self.node, USER).ok('SETACTIVE ""')
+
+    def test_scripts_and_uidls_come_through_starttls(self):
+        pair = self.folder / "old.pem", self.folder / "old.key"
+        request = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=old", "-out", pair[0]]
+        request += ["-keyout", pair[1], "-addext", "subjectAltName=IP:127.0.0.1"]
+        subprocess.run([*request, "-addext", "basicConstraints=CA:FALSE"], check=True, capture_output=True)
+        self.begin(pair=pair, more="pop3_uidl_format = %v-%u\n").ok("APPEND INBOX", mail.message("first"))
+        ManageSieve(SimpleNamespace(entry={"sieve": self.old.sieve}), USER).install("keep;")
+        files = [USER, "--from", f"maildir:{self.home}/Maildir", "--source-password", PASSWORD]
+        for extra in (["--scripts-from", f"sieve://{self.old.sieve}"], ["--uidls-from", f"pop3://{self.old.pop3}"]):
+            self.assert_fails("certificate", *files, *extra, "--require-tls")
+            self.migrate(*files, *extra, "--source-ca", pair[0])
+        self.assertEqual(self.scripts(), ['"main" ACTIVE'])
+        self.assertEqual(*(Pop3(it, USER).listing("UIDL") for it in (self.node.entry["pop3"], self.old.pop3)))
 
     def test_no_odd_name_or_stray_file_keeps_the_rest_from_coming(self):
         self.begin(separator=".").ok("APPEND INBOX", mail.message("first"))

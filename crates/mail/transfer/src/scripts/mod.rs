@@ -2,7 +2,7 @@
 //!
 //! | the source's script | before the cut-over | after it |
 //! |---|---|---|
-//! | is missing here | is stored | is stored, and not made active |
+//! | is missing here | is stored | is stored, and made active only if none is |
 //! | differs from the one here | replaces it | is left out |
 //! | does not compile here | is left out, and if it is the active one, none is active | is left out |
 
@@ -59,6 +59,7 @@ impl<S: MailService> Account<S> {
         let mut all = Vec::from_iter(scripts.sources.clone());
         // If there are too many, the active one is not among those that find no room.
         all.sort_by_key(|it| scripts.active.as_ref() != Some(&it.0));
+        let mut has_stored_active = false;
         for (name, source) in all {
             match self.query(Query::Script { name: name.clone() }).await? {
                 Answer::Script(Ok(here)) if here == source => continue,
@@ -82,16 +83,18 @@ impl<S: MailService> Account<S> {
                 Answer::Script(Err(_)) => {
                     scripts.leave_out(&name, "its name or its length is not allowed")
                 }
-                _ => {}
+                _ => has_stored_active |= scripts.active == Some(name),
             }
         }
         let name = scripts
             .active
             .clone()
             .filter(|it| scripts.sources.contains_key(it));
-        if is_cut_over
-            || matches!(self.query(Query::Scripts).await?, Answer::Scripts(here) if here.active == name)
-        {
+        let Answer::Scripts(here) = self.query(Query::Scripts).await? else {
+            return Err(Error::BadAnswer("no scripts"));
+        };
+        let may_activate = !is_cut_over || (has_stored_active && here.active.is_none());
+        if !may_activate || here.active == name {
             return Ok(());
         }
         match self
