@@ -26,6 +26,28 @@ The last two differ in load too, so that gain is overstated. With it, a later ru
 - No polling of etcd at all. The checks are only spread out, so that a fleet's total stays about the same up to 120 nodes.
 - A switchover in one swap. As `bugs/return-deposed-an-active-as-etcd-filled.md` says, it changes the rule for every failover.
 
+## Without the gathering
+
+The gathering made a failover in a fleet's first half minute 2 s slower, and hid two causes. A call that got no answer in 250 ms went to the next member too, so a busy etcd got up to
+three times the work. And every node watched every record while all were being written. These are 48 nodes on 32 quiet cores, with etcd on half a core, one run each unless two are given.
+
+| gathering | watch opens | next member after | cold start | calls | a node killed at once |
+|---|---|--:|--:|--:|--:|
+| For starting copies only | At once | 0.25 s | Not in 40 s | 81,238 | |
+| The same | Once its copies run | 0.25 s | 6.4 s and 3.1 s | 5,890 and 2,964 | 0.5 s |
+| Half as long | The same | 0.25 s | 3.2 s | 3,886 | 0.5 s |
+| None | The same | 0.25 s | 6.1 s | 8,363 | 0.5 s |
+| For starting copies only | The same | 1.25 s | 3.1 s | 2,379 | 0.7 s |
+| Half as long | The same | 1.25 s | 3.0 s | 2,640 | 0.4 s |
+| **None** | **The same** | **1.25 s** | 3.1 s | 3,202 | 0.6 s |
+
+The last was chosen, since it needs no telling of starts from failovers. The product waits 1.2 s, and only during the start. The earlier design was not run on that machine.
+With the second row's settings, 150 nodes on those 32 cores did not start in 40 s. They used every core.
+
+**An idle node** spends most on waking threads: some 200 times a second. Its pings were mostly at their idle rate, so blaming them was a wrong guess. Timers and heartbeats now share one
+tick, and a node reads the clocks of the partners that it pings, so six links stay awake where ten did. It then took 1.6% of a core on the quiet machine. Before, it took 3.9% on an overloaded one,
+so the gain itself is not known. Left are heartbeats that arrive, a `statx` for each log four times a second, and the memory watcher.
+
 ## The import
 
 Each account took a commit: 200,000 took 72 s. Now the command deals the lines into 256 parts by slot, and a node creates up to 100 in a change: 2 million took 37 s.

@@ -127,8 +127,7 @@ impl Role {
     }
 
     pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
-        if let Answer::Swapped(record) | Answer::Refused(record) | Answer::Current(record) = &answer
-        {
+        if let Answer::Swapped(record) | Answer::Current(record) = &answer {
             cx.raise_placement_if_forgotten_by(record);
             if record.placement_number >= cx.placement.number || cx.is_placement_void_under(record)
             {
@@ -138,15 +137,7 @@ impl Role {
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.
             (Answer::Failed, Self::Active(_)) => {}
-            (Answer::Failed, _) if cx.coordinator.is_checking_swap() => {}
             (Answer::Failed, _) => cx.coordinator.withdraw(),
-            (Answer::Refused(current), role) => {
-                match role {
-                    Self::Active(active) => active.stand_in(cx),
-                    _ => cx.coordinator.withdraw(),
-                }
-                self.observe(cx, &current);
-            }
             (Answer::Swapped(assignment), Self::Active(active))
                 if assignment.epoch == active.epoch() =>
             {
@@ -177,7 +168,7 @@ impl Role {
         }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),
-            Self::Active(active) if active.recorded() != current => Some(&active.assignment),
+            Self::Active(active) => Some(&active.assignment),
             _ => None,
         };
         if let Some(ours) = ours.filter(|&ours| ours != current && current.epoch <= ours.epoch) {

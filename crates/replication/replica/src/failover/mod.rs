@@ -16,7 +16,6 @@ mod clean_stop;
 mod confirmations;
 mod folders;
 mod force;
-mod heir;
 mod rule;
 mod unraised;
 
