@@ -20,6 +20,11 @@ The last row has to read and free each record, so it gains nothing. An expunge o
 Counting at delivery would make the first command quick too. But it needs a new form of the structure, costs every delivery a pass over
 its attachments, and does nothing for old mail. So the size of a part of 1 MiB or more is saved as a summary when it is first worked out.
 
+## LSUB
+
+It fetched all 2,000 names to show 100, in two round trips, and then rested for 4 ms, as any listing of many names does. It now asks for
+the subscribed ones alone. The active still looks at every folder, since one that is not subscribed may hold a special use.
+
 ## What stays
 
 A flag on a random old message of 30,000 moves 234 kB. Changing the head costs 147, and reading the old flags takes three more pages,

@@ -158,6 +158,8 @@ pub enum Query {
     Seen { id: SendingId, unix_seconds: u64 },
     /// `Uidls`. An empty part is the end. From level 4 on.
     Uidls { part: u32 },
+    /// `Names`: only those that are subscribed. Or else `ManyNames`. From level 4 on.
+    Subscribed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

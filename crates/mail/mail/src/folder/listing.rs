@@ -4,10 +4,10 @@ use candor_store::ReadPages;
 
 use crate::account::mailbox::Mailbox;
 use crate::folder::names::MAX_NAMES;
-use crate::job::{Result, Stop};
+use crate::job::{Result, Stop, Stride};
 use crate::schema::keys::NameList;
 use crate::schema::{Named, records};
-use crate::{INBOX, ListedName, Uses};
+use crate::{Answer, INBOX, ListedName, Uses};
 
 /// What the common mail apps call the folders that they create without saying what they are for.
 const USUAL_NAMES: [(Uses, &[&str]); 5] = [
@@ -39,6 +39,25 @@ impl Mailbox<'_> {
         pages: &mut dyn ReadPages,
         with_subscriptions: bool,
     ) -> Result<Vec<ListedName>> {
+        self.list(pages, with_subscriptions, true)
+    }
+
+    pub fn list_subscribed(&self, pages: &mut dyn ReadPages) -> Result<Answer> {
+        let is_one_stride = self.header.folders.names <= Stride::USUAL.records() as u64;
+        if self.header.subscriptions.is_large() || !is_one_stride {
+            return Ok(Answer::ManyNames);
+        }
+        let mut names = self.list(pages, true, false)?;
+        names.retain(|it| it.is_subscribed);
+        Ok(Answer::Names(names))
+    }
+
+    fn list(
+        &self,
+        pages: &mut dyn ReadPages,
+        with_subscriptions: bool,
+        with_all_folders: bool,
+    ) -> Result<Vec<ListedName>> {
         let entry = |name, folder: Option<Named>, is_subscribed| ListedName {
             name,
             is_folder: folder.is_some(),
@@ -55,13 +74,22 @@ impl Mailbox<'_> {
         }
         let mut subscriptions = subscriptions.iter().peekable();
 
-        let mut folders = Vec::new();
+        let (mut folders, mut ahead) = (Vec::new(), subscriptions.clone());
         let mut cursor = tree.forward(NameList::Folders.all());
         while let Some((key, value)) = cursor.next(pages)? {
             if folders.len() == MAX_NAMES as usize {
                 return Err(Stop::broken("an account has too many folders"));
             }
-            folders.push((key.to_vec(), records::decode::<Named>(key, value)?));
+            let (place, folder) = (NameList::place(key), records::decode::<Named>(key, value)?);
+            while ahead.next_if(|it| NameList::place(it) < place).is_some() {}
+            // A folder that is not subscribed may keep a use from one that is.
+            if with_all_folders
+                || ahead.peek().is_some_and(|it| NameList::place(it) == place)
+                || folder.uses != Uses::NONE
+                || str::from_utf8(place).is_ok_and(|it| Uses::usual_for(it) != Uses::NONE)
+            {
+                folders.push((key.to_vec(), folder));
+            }
         }
         give_usual_uses(&mut folders);
 

@@ -116,6 +116,7 @@ pub(crate) fn query(
             mailbox if !even_if_many && mailbox.has_many_names() => Answer::ManyNames,
             mailbox => Answer::Names(mailbox.list_names(pages, with_subscriptions)?),
         },
+        Query::Subscribed => open(pages)?.list_subscribed(pages)?,
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } | Query::Select { name } => {

@@ -199,3 +199,27 @@ async fn the_worst_patterns_over_the_most_folders_leave_the_thread_to_others() {
     client.check(&list(740), &["a OK"]).await;
     assert!(turns.load(Ordering::Relaxed) > 10, "{turns:?}");
 }
+
+#[tokio::test]
+async fn lsub_among_many_folders_takes_one_round_trip_and_gives_the_uses_that_list_does() {
+    let world = World::new();
+    create(&world, (0..999).map(|number| format!("f{number}"))).await;
+    create(
+        &world,
+        ["Spam", "Junk", "Trash"].into_iter().map(String::from),
+    )
+    .await;
+    let mut client = world.logged_in().await;
+    for name in ["Junk", "Trash", "f7"] {
+        client.run(&format!("SUBSCRIBE {name}")).await;
+    }
+    world.take_calls();
+    let expected = [
+        r#"* LSUB () "/" Junk"#,
+        r#"* LSUB (\Trash) "/" Trash"#,
+        r#"* LSUB () "/" f7"#,
+        "a OK",
+    ];
+    client.check(r#"LSUB "" *"#, &expected).await;
+    assert_eq!(world.take_calls().len(), 1);
+}

@@ -28,6 +28,7 @@ use pattern::{MAX_PATTERN_BYTES, Patterns};
 /// About ten times what reading it takes, so that an account which lists many names over and over
 /// leaves its database mostly free.
 const REST_FOR_A_NAME: Duration = Duration::from_micros(2);
+const SUBSCRIBED_QUERY_LEVEL: u64 = 4;
 
 pub async fn list(
     connection: &mut Connection<impl Transport>,
@@ -79,7 +80,13 @@ async fn names(
             even_if_many,
         })
     };
-    match user.ask_watching(query(false), view, out).await? {
+    let first = match command.form {
+        ListForm::Lsub if user.service.level() >= SUBSCRIBED_QUERY_LEVEL => {
+            Operation::Query(Query::Subscribed)
+        }
+        _ => query(false),
+    };
+    match user.ask_watching(first, view, out).await? {
         Answer::Names(names) => return Ok(names),
         Answer::ManyNames => pace.take_turn().await?,
         other => return Err(Failure::unexpected(other)),
