@@ -96,12 +96,18 @@ fn upgrade_after_two_forcings(seconds_apart: i64, harm_coordinator: fn(&mut Clus
         assert!(!goes_on, "a clock has chosen");
         let reason = |node| Some(cluster.status(node)?.waiting?.reason);
         let reasons = MACHINES.map(reason);
-        assert!(
-            reasons.contains(&Some(WaitReason::MayBeLeftOut)),
-            "{reasons:?}"
-        );
+        // After an unseen restore, it depends on whose copy claims first.
+        let expected = match cluster.assignment().forked {
+            true => WaitReason::LeftOutWentOn,
+            false => WaitReason::MayBeLeftOut,
+        };
+        assert!(reasons.contains(&Some(expected)), "{reasons:?}");
     }
-    cluster.vouch_for_silent_nodes();
+    if cluster.assignment().forked {
+        cluster.force(&cluster.loss().expect("it waits"));
+    } else {
+        cluster.vouch_for_silent_nodes();
+    }
     cluster.run_for(30 * SECOND);
     let active = cluster.active().expect("it waits");
     assert_eq!(timeline_of(&cluster, active) == later, seconds_apart > 0);
