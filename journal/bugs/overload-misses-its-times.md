@@ -24,9 +24,15 @@ At five times capacity, accepted work took 1.3 and 3.5 s on separate machines, n
 | deliveries, of those in the closed loop | 89% | 84% |
 | p99 of good answers, ms | 392 | 381 |
 
+Three more runs gave 17, 14 and 17 ms beside listing, 341, 43 and 18 beside senders, and 180, 68 and 20 beside keywords. A debt of 4 ms instead of 16, with a deposit of 3 instead of 1,
+gave 14 and 18, 511 and 202, and 19 and 22, though other commands once had 102 beside keywords. Its third run ended in an error whose text was not kept. That was not adopted.
+
+**A third cause.** Beside senders only saving was slow. A flood gets 128 passes before its node is crowded, and the active then holds those back. They left their database no room
+in the window. Now greedy operations take no room from modest ones (`a_flood_that_got_in_before_the_node_was_crowded_takes_no_room_from_its_neighbours`). That was not timed on a quiet machine.
+
 **Cost.** More of a flood is told to try again: 204 of the senders' deliveries, against none.
 
-**Left.** Listing and keywords still add over 10 ms. They have too few sessions to crowd a node, so only the active's shares hold them. Below 1.5 times capacity, disks that work in fits still put the verdict off.
+**Left.** Keywords still add over 10 ms in most runs, and listing in one of four. They have too few sessions to crowd a node, so only the active's shares hold them. Below 1.5 times capacity, disks that work in fits still put the verdict off.
 [Very slow disks](slow-disks-ended-sessions.md) were a fault of their own.
 
 **Tests.** `a_greedy_account_keeps_its_neighbours_within_25_ms` and `those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits`.

@@ -153,7 +153,7 @@ impl<T> Admission<T> {
         if !is_greedy {
             window.count_arrival(now);
         }
-        if !self.is_crowded || !is_greedy && queue.room(window) > 0 {
+        if !self.is_crowded || !is_greedy && queue.has_modest_room(window) {
             return Some(self.issue(now, applicant, is_greedy));
         }
         queue.push(Waiter {
@@ -325,16 +325,21 @@ impl<T> Admission<T> {
                     .pass_lifetime(),
         };
         self.passes.insert((pass.expires, pass.number), pass);
-        self.window(applicant.active, applicant.is_change).running += 1;
-        (self.queue((applicant.database, applicant.is_change))).begin(applicant.account);
+        let window = self.window(applicant.active, applicant.is_change);
+        window.running += 1;
+        window.greedy_running += usize::from(is_greedy);
+        (self.queue((applicant.database, applicant.is_change))).begin(applicant.account, is_greedy);
         pass
     }
 
     fn release(&mut self, pass: Pass) {
         let applicant = pass.applicant;
         if self.passes.remove(&(pass.expires, pass.number)).is_some() {
-            self.window(applicant.active, applicant.is_change).running -= 1;
-            (self.queue((applicant.database, applicant.is_change))).end(applicant.account);
+            let window = self.window(applicant.active, applicant.is_change);
+            window.running -= 1;
+            window.greedy_running -= usize::from(pass.is_greedy);
+            (self.queue((applicant.database, applicant.is_change)))
+                .end(applicant.account, pass.is_greedy);
         }
     }
 

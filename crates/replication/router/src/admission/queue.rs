@@ -66,6 +66,7 @@ pub(super) struct Queue<T> {
     pub active: NodeId,
     pub served_at: Duration,
     running: usize,
+    greedy_running: usize,
     accounts: BTreeMap<AccountKey, Usage>,
     /// Each is oldest first.
     modest: VecDeque<Waiter<T>>,
@@ -82,6 +83,7 @@ impl<T> Queue<T> {
             active,
             served_at: Duration::ZERO,
             running: 0,
+            greedy_running: 0,
             accounts: BTreeMap::new(),
             modest: VecDeque::new(),
             greedy: BTreeMap::new(),
@@ -103,16 +105,23 @@ impl<T> Queue<T> {
         (self.accounts.get(&account)).is_some_and(|it| it.running + it.waiting >= MODEST_OPERATIONS)
     }
 
-    pub fn room(&self, window: &Window) -> usize {
+    /// Greedy operations take none of it: the active holds them back, and lets modest ones pass.
+    pub fn has_modest_room(&self, window: &Window) -> bool {
+        2 * window.free_for_modest() > self.running - self.greedy_running
+    }
+
+    fn room(&self, window: &Window) -> usize {
         (2 * window.free()).saturating_sub(self.running)
     }
 
-    pub fn begin(&mut self, account: AccountKey) {
+    pub fn begin(&mut self, account: AccountKey, is_greedy: bool) {
+        self.greedy_running += usize::from(is_greedy);
         self.running += 1;
         self.count(account, |usage| usage.running += 1);
     }
 
-    pub fn end(&mut self, account: AccountKey) {
+    pub fn end(&mut self, account: AccountKey, is_greedy: bool) {
+        self.greedy_running -= usize::from(is_greedy);
         self.running -= 1;
         self.count(account, |usage| usage.running -= 1);
     }
@@ -134,8 +143,10 @@ impl<T> Queue<T> {
     /// Who may go next, if anybody.
     pub fn choose(&self, window: &Window) -> Option<Choice> {
         let room = self.room(window);
-        if room == 0 || !self.modest.is_empty() {
-            return (room > 0).then_some(Choice::Modest);
+        if !self.modest.is_empty() {
+            return self.has_modest_room(window).then_some(Choice::Modest);
+        } else if room == 0 {
+            return None;
         }
         let greedy = self.greedy.iter();
         let ranks =

@@ -285,3 +285,13 @@ fn a_crowd_on_very_slow_disks_waits_where_it_can_be_refused() {
     assert!(world.served.len() > 1000, "{} served", world.served.len());
     assert!(longest_queue < 50, "{longest_queue} were sent at once");
 }
+
+#[test]
+fn a_flood_that_got_in_before_the_node_was_crowded_takes_no_room_from_its_neighbours() {
+    let mut world = World::calm();
+    (0..500).for_each(|_| world.begin(Some(GREEDY), Some(0)));
+    let greedy_waiters = world.admission.waiting();
+    (0..20).for_each(|_| world.begin(None, Some(0)));
+    assert!(greedy_waiters > 300);
+    assert_eq!(world.admission.waiting(), greedy_waiters);
+}

@@ -56,6 +56,7 @@ const PASS_LIFETIME_IN_SLOW_TIMES: f64 = 16.0;
 #[derive(Default)]
 pub(super) struct Window {
     pub running: usize,
+    pub greedy_running: usize,
     size: f64,
     least_target: f64,
     target: f64,
@@ -98,6 +99,10 @@ impl Window {
 
     pub fn free(&self) -> usize {
         (self.size as usize).saturating_sub(self.running)
+    }
+
+    pub fn free_for_modest(&self) -> usize {
+        (self.size as usize).saturating_sub(self.running - self.greedy_running)
     }
 
     /// How long an operation that begins now takes up room.
