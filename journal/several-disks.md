@@ -40,6 +40,18 @@ The test in which all three nodes retire a disk at once, through a kill, found t
 The copy's task waited for the opening, so it never heard the order to leave. It now listens after 10 s, if the disk is being retired.
 The opening may still end later, but on files that are never used again. A slow opening is not held against the disk: a long log is slow too.
 
+## One slow disk among several
+
+Its log writes made the node a suspect, and all its actives handed over.
+
+| Option | Outcome |
+|---|---|
+| Judge the node by its best disk, and let an active on a slow one hand over | A second detector, which compares a node's disks with each other. A checkpoint on all three copies could pass a database round |
+| Votes for each disk | Every message of the detector would change |
+| **The node names the copies on its quick disks, and their passives leave them be** | The only one built. Detection is untouched, and a lost word only brings back the old behaviour |
+
+The word goes out before the pong that can bring the votes. The simulator has one disk a node, where no word is ever sent, so only unit tests and real processes cover this.
+
 ## The small files stay apart
 
 Owner, layout, members, votes, placements and the list of disks do not go through `Disk`. One manifest for all of them was weighed, and not built.

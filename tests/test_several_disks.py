@@ -221,6 +221,34 @@ class Mounts(Orders, ClusterCase):
         self.assertIn(stuck, held_by(node, 1))
         self.assert_serves_all_mail(node)
 
+    def test_slow_log_writes_on_one_disk_move_only_its_own_actives(self):
+        node = self.start_with_mail(disks=2, faulty_disks=True)
+        (slow,), (spared,) = held_by(node, 1), held_by(node, 2)
+
+        def takeovers():
+            lines = "".join(it.logged() for it in self.cluster.others(node))
+            found = re.findall(rf"database (\d+):.*taking over from node {node.id}: its disk", lines)
+            return Counter(map(int, found))
+
+        def has_moved():
+            self.cluster.node(2).lmtp().deliver(self.users[slow], mail.message("slow"))
+            return slow not in self.cluster.active_on(node)
+
+        def is_spared():
+            """On a busy machine the other disk may really be slow too, and then rightly loses its active."""
+            wait_until(lambda: node.http("GET", "/readyz")[0] == 200, "the node to be well")
+            self.cluster.wait_healthy()
+            for id in {slow, spared} - set(self.cluster.active_on(node)):
+                self.cluster.switch_over(id, node)
+            before = takeovers()
+            node.admin("POST", "/v1/faults?disk=1", {"action": "slow", "delay_ms": 1500})
+            wait_until(has_moved, self.cluster.summary)
+            node.fault("clear")
+            self.cluster.wait_healthy()
+            return set(takeovers() - before) == {slow} and spared in self.cluster.active_on(node)
+
+        wait_until(is_spared, lambda: f"the other disk's active to stay: {takeovers()}", 150)
+
     def test_a_restore_into_several_disks_is_refused(self):
         node = self.start_with_mail(disks=2)
         node.kill()

@@ -215,6 +215,8 @@ impl Replica {
                     && file.kind == FileKind::Log
                     && cx.log_write.is_none()
                 {
+                    cx.health
+                        .note_disk_of(file.database, &cx.pacer.disk_gauges());
                     cx.log_write = Some((id, cx.health.begin_log_write(file.database, cx.now)));
                 }
                 cx.actions.push_back(Action::Io(id, request));

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::passive::Passive;
 use crate::roles::Role;
 use crate::space::is_ample;
-use crate::{Assignment, Message, NodeId, Notice};
+use crate::{Assignment, Message, NodeId, Notice, Symptom};
 
 /// How long a better placed passive is left to take over from a suspect.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(400);
@@ -37,7 +37,11 @@ impl Passive {
         // A symptom from before this epoch is no reason: an operator may have chosen that node.
         let suspicion = cx.suspects.get(&self.leader);
         let evidence = suspicion.filter(|it| it.seen_at > self.began);
-        let evidence = evidence.map(|it| it.evidence);
+        let database = cx.store.config().database;
+        let evidence = evidence.map(|it| it.evidence).filter(|it| {
+            it.symptom != Symptom::Disk
+                || !cx.health.is_on_a_quick_disk(self.leader, database, cx.now)
+        });
         let succession = &mut self.succession;
         succession.suspected_since = evidence.map(|_| succession.suspected_since.unwrap_or(cx.now));
         let (since, tried_at) = (succession.suspected_since, succession.tried_at);

@@ -42,7 +42,7 @@ impl Vitals {
 pub(super) struct Gauges {
     pub last: Vitals,
     pub worked_at: Option<Duration>,
-    log_writes_began_at: BTreeMap<DatabaseId, Duration>,
+    pub log_writes_began_at: BTreeMap<DatabaseId, Duration>,
     slowest_log_write: Option<Duration>,
     new_bad_pages: u32,
     has_reported_storm: bool,

@@ -2,12 +2,14 @@
 //! suspicion only ever leads to an ordinary switchover.
 //!
 //! - `gauges` measures this node's own disk and processor.
+//! - `disks` names the copies that are not on its slow disk.
 //! - `pace` remembers how long its requests take.
 //! - `judge` pings a few *partners*, compares them, and may vote against one.
 //! - `spells` times each run of waits for a node, so that a sudden sickness is seen at once.
 //! - `votes` hears every node's vote. Two against a node make it a *suspect*.
 //! - `returns` paces the way back to this node of the databases that prefer it.
 
+mod disks;
 mod gauges;
 mod history;
 mod judge;
@@ -29,6 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+use disks::{Copies, DiskKey, Disks};
 use gauges::{Gauges, Vitals, millis};
 use judge::Judge;
 pub use losses::PacketCounts;
@@ -39,6 +42,7 @@ use votes::{Vote, Votes};
 /// It does not divide 100 ms, so that pings cannot keep step with a processor quota.
 const BUSY_TICK: Duration = Duration::from_millis(60);
 const IDLE_TICK: Duration = Duration::from_millis(500);
+const LEVEL_OF_QUICK_COPIES: u64 = 4;
 const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
 
 /// In the order in which they explain each other: a storm keeps the processor busy, and a starved
@@ -103,6 +107,15 @@ enum Content {
     Storm(u32),
     /// Repeated while it stands, and forgotten by those who stop hearing it.
     Vote(Option<Vote>),
+    /// One of its disks is slow, and these copies are on others. Level 4.
+    QuickCopies(Copies),
+}
+
+impl HealthMessage {
+    /// One that is not is left unsent.
+    pub fn is_known_at(&self, level: u64) -> bool {
+        level >= LEVEL_OF_QUICK_COPIES || !matches!(self.0, Content::QuickCopies(_))
+    }
 }
 
 #[derive(Default)]
@@ -121,6 +134,7 @@ struct State {
     me: Option<NodeId>,
     nodes: Vec<NodeId>,
     gauges: Gauges,
+    disks: Disks,
     pace: PaceGauge,
     judge: Judge,
     votes: Votes,
@@ -161,6 +175,7 @@ impl Health {
         let own = state.gauges.sample(now, lateness);
         state.judge.note_own_wait(now, lateness);
         state.note_own_write(now);
+        state.tell_quick_copies(now, &mut actions);
         for (partner, number) in state.judge.tick(now, own, link) {
             actions.send(partner, Content::Ping(number));
         }
@@ -179,6 +194,8 @@ impl Health {
         let mut actions = HealthActions::default();
         match message.0 {
             Content::Ping(number) => {
+                // Ahead of the answer that may bring the votes.
+                state.tell_quick_copies(now, &mut actions);
                 let pong = Content::Pong {
                     number,
                     vitals: state.gauges.last,
@@ -203,6 +220,10 @@ impl Health {
                 state.judge.hear_of_storm(now, from, bad_pages);
                 state.tell_vote(now, &mut actions);
                 state.count_votes(now, &mut actions);
+            }
+            Content::QuickCopies(copies) => {
+                let has_shrunk = state.disks.hear(from, copies, now);
+                actions.has_changed = has_shrunk && state.suspects.contains_key(&from);
             }
             Content::Vote(vote) => {
                 let vote = vote.filter(|vote| state.nodes.contains(&vote.against));
@@ -263,6 +284,21 @@ impl Health {
         self.0.lock().gauges.note_bad_page();
     }
 
+    pub(crate) fn is_on_a_quick_disk(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        now: Duration,
+    ) -> bool {
+        self.0.lock().disks.is_quick(node, database, now)
+    }
+
+    /// `disk` has the gauges of the copy's own disk.
+    pub(crate) fn note_disk_of(&self, database: DatabaseId, disk: &Self) {
+        let key = Arc::as_ptr(&disk.0) as DiskKey;
+        self.0.lock().disks.note_home(database, key);
+    }
+
     pub(crate) fn begin_log_write(&self, database: DatabaseId, now: Duration) -> LogWrite {
         self.0.lock().gauges.begin_log_write(database, now);
         let health = self.clone();
@@ -276,6 +312,18 @@ impl Health {
 }
 
 impl State {
+    fn tell_quick_copies(&mut self, now: Duration, actions: &mut HealthActions) {
+        for (&database, &began_at) in &self.gauges.log_writes_began_at {
+            self.disks.note_write(database, began_at, now);
+        }
+        let is_suspect = self.me.is_some_and(|me| self.suspects.contains_key(&me));
+        if let Some(copies) = self.disks.word(is_suspect, now) {
+            for &node in self.nodes.iter().filter(|&&it| Some(it) != self.me) {
+                actions.send(node, Content::QuickCopies(copies.clone()));
+            }
+        }
+    }
+
     fn note_own_write(&mut self, now: Duration) {
         let age = self.gauges.unfinished_write(now).unwrap_or_default();
         self.judge.note_own_wait(now, age);
@@ -316,6 +364,7 @@ impl LogWrite {
         let mut state = self.health.0.lock();
         if let Some(began_at) = state.gauges.measure_log_write(self.database, now) {
             state.judge.note_finished_write(began_at);
+            state.disks.note_write(self.database, began_at, now);
         }
     }
 }
