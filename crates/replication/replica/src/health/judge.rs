@@ -6,6 +6,7 @@
 //!
 //! That takes most of a second. A *spell* of waits brings the vote at once, if it is far longer than
 //! those that nodes have lately had, and this node has gone on writing meanwhile.
+//! In a large fleet a silence also takes the vote from an earlier suspect, whose databases have left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -164,9 +165,14 @@ impl Judge {
         else {
             return;
         };
-        if self.verdict.is_none() && self.stands_out(now, node, spell) {
+        let is_silent = symptom == Symptom::Link && wait >= SPELL_FOR_VOTE;
+        let has_vote = (self.verdict.as_ref()).is_none_or(|it| {
+            let has_served = it.against != node && it.is_reviewed && it.cast_at < spell.began_at;
+            is_silent && has_served && self.partners.len() == 2 * PARTNERS_EACH_WAY
+        });
+        if has_vote && self.stands_out(now, node, spell) {
             self.compare(now, node, symptom, wait_ms, STRUCK_TIME_FOR_VOTE);
-            self.review_verdict(now);
+            self.verdict = (self.partners[&node].verdict(now, node)).or(self.verdict.take());
         }
         if self.verdict.as_ref().is_some_and(|it| it.against == node)
             && let Some(partner) = self.partners.get_mut(&node)
@@ -318,19 +324,7 @@ impl Judge {
 
     fn review_verdict(&mut self, now: Duration) {
         let Some(verdict) = &mut self.verdict else {
-            let has_enough = |strikes: &Strikes| strikes.time >= STRUCK_TIME_FOR_VOTE;
-            let mut partners = self.partners.iter();
-            let worst = partners.find(|(_, it)| it.strikes.iter().any(has_enough));
-            self.verdict = worst.and_then(|(&against, partner)| {
-                let (seen_at, evidence) = partner.diagnosis()?;
-                Some(Verdict {
-                    against,
-                    evidence,
-                    seen_at,
-                    cast_at: now,
-                    is_reviewed: false,
-                })
-            });
+            self.verdict = (self.partners.iter()).find_map(|(&node, it)| it.verdict(now, node));
             return;
         };
         let partner = self.partners.get(&verdict.against);
@@ -366,6 +360,19 @@ impl Judge {
 }
 
 impl Partner {
+    /// If it has enough strikes.
+    fn verdict(&self, now: Duration, against: NodeId) -> Option<Verdict> {
+        (self.strikes.iter()).find(|it| it.time >= STRUCK_TIME_FOR_VOTE)?;
+        let (seen_at, evidence) = self.diagnosis()?;
+        Some(Verdict {
+            against,
+            evidence,
+            seen_at,
+            cast_at: now,
+            is_reviewed: false,
+        })
+    }
+
     fn unanswered_ms(&self, now: Duration) -> Option<u32> {
         (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)))
     }

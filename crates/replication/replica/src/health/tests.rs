@@ -190,6 +190,27 @@ fn one_noisy_node_of_many_hides_no_others_silence() {
 }
 
 #[test]
+fn a_silent_node_is_found_at_once_though_others_are_suspects_already() {
+    let sick = [2, 3].map(|node| (node, Symptom::Disk));
+    for silent in (0..16).filter(|node| sick.iter().all(|it| it.0 != *node)) {
+        let mut fleet = Fleet::new(16);
+        fleet.run_for(30 * SECOND);
+        (sick.iter()).for_each(|it| fleet.machines[it.0 as usize].log_write_time = 10 * STEP);
+        fleet.run_for(6 * SECOND);
+        assert_eq!(fleet.suspects(), sick);
+        fleet.machines[silent as usize].link_delay = 60 * SECOND;
+        fleet.run_for(15 * STEP);
+        assert!(
+            fleet.machines[2].health.is_suspect(NodeId(silent)),
+            "{silent}"
+        );
+        fleet.kill(silent);
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.suspects(), sick);
+    }
+}
+
+#[test]
 fn a_storm_of_bad_pages_makes_a_suspect_and_a_few_do_not() {
     let mut fleet = Fleet::new(3);
     let health = fleet.machines[2].health.clone();
