@@ -25,6 +25,16 @@ its attachments, and does nothing for old mail. So the size of a part of 1 MiB o
 It fetched all 2,000 names to show 100, in two round trips, and then rested for 4 ms, as any listing of many names does. It now asks for
 the subscribed ones alone. The active still looks at every folder, since one that is not subscribed may hold a special use.
 
+## Beside Dovecot
+
+One run of `candor-bench wide --conditions warm --messages 10000`, on a machine with several times more work than cores. All answers agreed.
+
+| ms | Candor | Dovecot |
+|---|--:|--:|
+| COPY; EXPUNGE; DELETE of 10,000 | 60; 41; 36 | 34; 32; 31 |
+| LSUB | 1.4 | 0.3 |
+| BINARY.SIZE of 50 MB, after the first time | 5.0 | 0.5 |
+
 ## What stays
 
 A flag on a random old message of 30,000 moves 234 kB. Changing the head costs 147, and reading the old flags takes three more pages,

@@ -10,6 +10,9 @@ file takes for each message beside its body, with 500 bytes of structure, in a m
 | Bodies of 2.1 to 4.8 kB | 13,659 | 847 |
 | Bodies of 20 to 70 kB | 9,193 | 1,124 |
 
+On real nodes, with 8,200 of the benchmark's letters in 30 mailboxes, a copy's page file fell from 0.718 of the mail's size to 0.634. The aim
+was 0.63. For 1,131 of those letters of 4 to 8 KiB, in one mailbox, it fell from 2.36 to 0.58.
+
 ## Options
 
 `tests/traffic.rs` counts the kB that a message of 75 kB moves over three disks, in a cold mailbox, with tails of all lengths. The aim for a delivery was 650.
@@ -25,6 +28,9 @@ file takes for each message beside its body, with 500 bytes of structure, in a m
 
 So packing costs a quarter more traffic for mail that stays, whenever it is done. The second row is an untuned build: with blind puts it would
 read two pages, and by arithmetic move about 730. Twelve wins only because twelve of the test's records just fit in the head, so it was not taken.
+
+At 100 deliveries a second for 15 s, on a busy machine, three nodes took 8.9 and 8.2 core-seconds before, and 9.2 and 10.1 after. The median
+delivery took 11.2 and 8.0 ms before, and 8.8 and 8.6 after. The highest rate was not measured.
 
 Not built:
 - Tails as entries in leaves. Each delivery would spill the head and split a leaf: about 900 kB.
