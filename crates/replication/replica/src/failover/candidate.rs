@@ -185,11 +185,11 @@ impl Candidate {
                 .any(|its| its.disk_works && !its.disk_lags)
     }
 
-    /// An active that claims again may have been told of a successor, whose other copy has since
-    /// forgotten that with its folder.
+    /// An active that answers may have had a successor, whose other copy has since forgotten that
+    /// with its folder. Only the third copy can tell, whichever of the two claims.
     fn awaits_rival(&self, cx: &Context) -> bool {
         let is_unheard = |node: &NodeId| cx.up.contains(node) && !self.heard.contains_key(node);
-        self.claim.active == cx.me
+        self.heard.contains_key(&self.claim.active)
             && (self.claim.members.values()).any(|it| it.former_folder.is_some())
             && self.claim.copies.iter().any(is_unheard)
             && cx.since(self.began) < GRACE
