@@ -18,3 +18,6 @@ all of that before the next checkpoint, the copy cannot write those pages until 
 **A wrong guess.** A node reserves its page files from their start when it opens them, which would fill every hole. Beginning at the file's end
 looked harmless, but it left out pages that had never been written. The simulator then found a deletion stuck on a full disk.
 The reserve now passes over just the holes that begin at a page's second block.
+
+**Not known.** Two clusters that returned space together, on one disk that other work had saturated, both saw that disk hang, and changed
+their actives. A punch locks its file and needs the file system's journal, so it may have had a part. Its effect on waits has not been measured.

@@ -2,7 +2,7 @@
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import Cluster, address, candor
+from harness.cluster import PASSWORD, Cluster, address, candor
 from harness.system import wait_until
 
 GONE, KEPT = address(0), address(1)
@@ -30,26 +30,33 @@ class Space(ClusterCase):
         bodies = self.cluster.living().imap(KEPT).bodies()
         self.assertEqual([mail.digest(mail.without_trace(bodies[uid])) for uid in sorted(bodies)], self.sent[KEPT])
 
-    def await_held(self, nodes, most_mib):
-        def has_shrunk():
-            self.cluster.checkpoint()
-            return all(held_mib(node) < most_mib for node in nodes)
+    def most_held_mib(self):
+        self.cluster.checkpoint()
+        return max(map(held_mib, self.cluster.nodes))
 
-        wait_until(has_shrunk, lambda: f"{most_mib} MiB, not {[held_mib(it) for it in nodes]}", 120)
+    def fill_and_delete(self):
+        """What a file held before. None if the active changed, which leaves the rest to a round in 15 minutes."""
+        for _ in range(16):
+            self.deliver(GONE, 4, 1_000_000)
+            self.deliver(KEPT, 5, 5000)
+        full_mib, epoch = self.most_held_mib(), self.cluster.databases()[0]["epoch"]
+
+        def has_shrunk():
+            return self.most_held_mib() < full_mib - 24
+
+        self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
+        wait_until(lambda: has_shrunk() or self.cluster.databases()[0]["epoch"] != epoch, "the space", 120, pause=1)
+        return full_mib if has_shrunk() else None
 
     def test_returned_pages_outlast_a_restart_a_repair_a_seed_and_a_restore(self):
         archive = f"file://{self.folder}/archive"
         self.start(databases=1, users=2, archive=archive).wait_healthy()
         self.sent = {GONE: [], KEPT: []}
-        nodes = restarted, seeded, _ = self.cluster.nodes
-        for _ in range(16):
-            self.deliver(GONE, 4, 1_000_000)
-            self.deliver(KEPT, 5, 5000)
-        self.cluster.checkpoint()
-        full_mib, length = max(map(held_mib, nodes)), page_file(seeded).stat().st_size
-
-        self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
-        self.await_held(nodes, full_mib - 24)
+        restarted, seeded, _ = self.cluster.nodes
+        while (full_mib := self.fill_and_delete()) is None:
+            self.cluster.wait_healthy()
+            self.assertEqual(self.cluster.command("user add", GONE, "--password", PASSWORD).returncode, 0)
+        length = page_file(seeded).stat().st_size
 
         restarted.kill()
         with open(page_file(restarted), "r+b") as pages:
@@ -62,7 +69,7 @@ class Space(ClusterCase):
         seeded.start()
         self.cluster.wait_healthy()
         self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
-        self.await_held(nodes, full_mib - 16)
+        wait_until(lambda: self.most_held_mib() < full_mib - 16, "the holes on every copy")
 
         self.deliver(KEPT, 30, 1_000_000)
         self.assert_kept()
