@@ -34,7 +34,23 @@ A cold search reads about 1,700 places. That was not timed.
 A session serializes its event once, and copies it into each sink's queue. Sinks wake every 100 ms at most. The node's log queue was not used,
 since its callers wait for their line, and events would crowd out warnings.
 
-COST
+Shares of three nodes' samples in `perf record`, for 12 s of `candor-bench mix MIX --rate 2000`, on tmpfs and an overloaded machine:
+
+| | `provider` | `basic`, which fell behind |
+|---|--:|--:|
+| The sinks' threads, with their system calls | 0.73% | 0.66% |
+| Events, JSON and timings in the sessions, by symbol | 0.48% | 0.31% |
+| All formatting and reading of clocks, of which events cause a part | 0.77% | 0.60% |
+
+That is 1 to 2%, without the sessions' copying and allocating. A build that records nothing (the branch `events-off`) was also compared, in four alternating closed loops of 7 s
+on a machine of their own. Its noise is far above 3%, so it settles nothing. Operations a core-second:
+
+| | without | with |
+|---|---|---|
+| `provider` | 3224, 2592, 2523, 3426 | 3505, 3415, 2517, 2947 |
+| `basic` | 1354, 1184, 1177, 1095 | 1309, 1264, 1537, 1071 |
+
+The three nodes together took 12 to 15 MiB more memory in `basic`, and 12 to 142 MiB more in `provider`, where faster runs also filled more cache.
 
 ## Exact UIDs
 
