@@ -9,6 +9,7 @@ pub mod ldap;
 pub mod link;
 pub mod lmtp;
 pub mod log;
+pub mod lookups;
 pub mod mail_pages;
 pub mod mail_records;
 pub mod maildir;

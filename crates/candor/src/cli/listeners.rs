@@ -38,6 +38,7 @@ pub fn move_to(host: &Host, config: &mut Config, shares_host: bool) -> anyhow::R
     config.listen = Listen {
         pop3: moved(model.pop3, pop3_offset)?,
         pop3s: moved(model.pop3s, pop3_offset + 1)?,
+        lookups: moved(model.lookups, Listen::ADDED_LOOKUPS_OFFSET)?,
         imaps: model.imaps.and(host.listen.imaps),
         sieve: sieve_port.map(|port| SocketAddr::new(ip, port)),
         ..host.listen

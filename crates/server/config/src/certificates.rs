@@ -24,6 +24,7 @@ pub fn authority_files(folder: &Path) -> PairFiles {
 /// One node's files.
 pub fn tls_files(folder: &Path) -> TlsFiles {
     TlsFiles {
+        sni: Vec::new(),
         mail: Some(pair_files(folder, "mail")),
         node: Some(NodeFiles {
             ca: folder.join("ca.pem"),

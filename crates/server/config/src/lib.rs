@@ -8,6 +8,7 @@ pub mod data_folder;
 mod etcd;
 mod fleet;
 mod link_keys;
+mod listen;
 mod proxies;
 mod read;
 mod repair;
@@ -85,6 +86,8 @@ pub struct Listen {
     /// POP3 with TLS from the first byte.
     pub pop3s: Option<SocketAddr>,
     pub lmtp: SocketAddr,
+    /// Where Postfix asks about recipients.
+    pub lookups: Option<SocketAddr>,
     pub admin: SocketAddr,
     pub peer: SocketAddr,
 }
@@ -145,6 +148,7 @@ impl Listen {
     pub const PORTS: u16 = 4;
     /// From the first port to that of ManageSieve, for a node that is added to a host that has one.
     pub const ADDED_SIEVE_OFFSET: u16 = 5;
+    pub const ADDED_LOOKUPS_OFFSET: u16 = 9;
 
     /// The same for POP3, which takes the place of IMAPS if that is free. POP3S follows it.
     pub fn added_pop3_offset(has_tls: bool) -> u16 {
@@ -161,6 +165,7 @@ impl Listen {
             pop3: None,
             pop3s: None,
             lmtp: port(1)?,
+            lookups: None,
             admin: port(2)?,
             peer: port(3)?,
         })

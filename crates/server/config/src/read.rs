@@ -9,6 +9,7 @@ use candor_replica::NodeId;
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::listen::ListenTable;
 use super::security::TlsTable;
 use super::*;
 
@@ -31,7 +32,7 @@ pub enum ConfigError {
     },
 }
 
-struct Mistake {
+pub(super) struct Mistake {
     place: Range<usize>,
     problem: String,
 }
@@ -70,27 +71,6 @@ struct Document {
     fleet: FleetSettings,
     coordinator: Spanned<CoordinatorTable>,
     nodes: Spanned<Vec<NodeTable>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ListenTable {
-    /// IMAP, with STARTTLS.
-    imap: Spanned<SocketAddr>,
-    /// IMAP with TLS from the first byte.
-    imaps: Option<Spanned<SocketAddr>>,
-    /// ManageSieve.
-    sieve: Option<Spanned<SocketAddr>>,
-    /// POP3, with STLS.
-    pop3: Option<Spanned<SocketAddr>>,
-    /// POP3 with TLS from the first byte.
-    pop3s: Option<Spanned<SocketAddr>>,
-    /// Deliveries.
-    lmtp: Spanned<SocketAddr>,
-    /// The admin API and the metrics.
-    admin: Spanned<SocketAddr>,
-    /// Links from the other nodes.
-    peer: Spanned<SocketAddr>,
 }
 
 #[derive(Default, Deserialize)]
@@ -297,38 +277,6 @@ impl Document {
     }
 }
 
-impl ListenTable {
-    fn check(&self) -> Result<Listen, Mistake> {
-        let always = [&self.imap, &self.lmtp, &self.admin, &self.peer];
-        let all: Vec<_> = always
-            .into_iter()
-            .chain(&self.imaps)
-            .chain(&self.sieve)
-            .chain(&self.pop3)
-            .chain(&self.pop3s)
-            .collect();
-        for (index, address) in all.iter().enumerate() {
-            if address.get_ref().port() == 0 {
-                return refuse(address, "nobody could find port 0");
-            }
-            if all[..index].contains(address) {
-                return refuse(address, "another listener has this address");
-            }
-        }
-        let [imap, lmtp, admin, peer] = always.map(|address| *address.get_ref());
-        Ok(Listen {
-            imap,
-            imaps: self.imaps.as_ref().map(|address| *address.get_ref()),
-            pop3: self.pop3.as_ref().map(|address| *address.get_ref()),
-            pop3s: self.pop3s.as_ref().map(|address| *address.get_ref()),
-            sieve: self.sieve.as_ref().map(|address| *address.get_ref()),
-            lmtp,
-            admin,
-            peer,
-        })
-    }
-}
-
 impl LimitsTable {
     fn check(&self) -> Result<Limits, Mistake> {
         let usual = Limits::default();
@@ -443,7 +391,7 @@ fn optional(
     value.as_ref().map(|value| within(value, range)).transpose()
 }
 
-fn refuse<T, U>(value: &Spanned<T>, problem: impl ToString) -> Result<U, Mistake> {
+pub(super) fn refuse<T, U>(value: &Spanned<T>, problem: impl ToString) -> Result<U, Mistake> {
     Err(Mistake {
         place: value.span(),
         problem: problem.to_string(),

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct TlsFiles {
     /// For IMAP and LMTP.
     pub mail: Option<PairFiles>,
+    /// Instead of `mail`, for clients that ask for one of their names.
+    pub sni: Vec<PairFiles>,
     /// For peers and the admin API.
     pub node: Option<NodeFiles>,
 }
@@ -157,6 +159,18 @@ pub(super) struct TlsTable {
     node_certificate: Option<PathBuf>,
     /// Its key.
     node_key: Option<PathBuf>,
+    /// More certificates for the mail protocols. A client gets the one that has the name it asks for.
+    #[serde(default)]
+    sni: Vec<SniTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SniTable {
+    /// The full chain, in PEM.
+    certificate: PathBuf,
+    /// Its key.
+    key: PathBuf,
 }
 
 impl TlsTable {
@@ -179,6 +193,10 @@ impl TlsTable {
             (None, None, None) => None,
             _ => return Err("give all of ca, node_certificate and node_key"),
         };
-        Ok(TlsFiles { mail, node })
+        if mail.is_none() && !self.sni.is_empty() {
+            return Err("[[tls.sni]] needs mail_certificate and mail_key, for all other names");
+        }
+        let sni = Vec::from_iter(self.sni.iter().map(|it| pair(&it.certificate, &it.key)));
+        Ok(TlsFiles { mail, sni, node })
     }
 }

@@ -26,6 +26,7 @@ fn example() -> Config {
             imaps: Some(([127, 0, 0, 1], 5).into()),
             pop3: Some(([127, 0, 0, 1], 110).into()),
             pop3s: None,
+            lookups: Some(([127, 0, 0, 1], 10).into()),
             sieve: Some(([127, 0, 0, 1], 4190).into()),
             ..Listen::from_port([127, 0, 0, 1].into(), 1).unwrap()
         },
@@ -304,4 +305,14 @@ fn a_missing_certificate_is_never_taken_for_leave_to_go_without() {
     ] {
         assert_refused(&lacking(left_out), edited(blamed, "").1, words);
     }
+}
+
+#[test]
+fn certificates_by_name_are_written_back_and_need_a_usual_one() {
+    let (mut config, file) = (example(), Path::new("/etc/node.toml"));
+    config.tls.sni.extend(config.tls.mail.clone());
+    assert!(Config::parse(&config.to_toml(), file).unwrap() == config);
+    config.tls.mail = None;
+    let error = Config::parse(&config.to_toml(), file).err().unwrap();
+    assert!(error.to_string().contains("[[tls.sni]] needs"));
 }

@@ -39,7 +39,7 @@ imap = "{imap}"
 lmtp = "{lmtp}"
 admin = "{admin}"
 peer = "{peer}"
-{imaps}{sieve}{pop3}{pop3s}{tls}{security}
+{imaps}{sieve}{pop3}{pop3s}{lookups}{tls}{security}
 [limits]
 max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
@@ -95,6 +95,7 @@ admin_token = {admin_token}
             pop3 = (listen.pop3).map_or(String::new(), |it| format!("pop3 = \"{it}\"\n")),
             pop3s = (listen.pop3s).map_or(String::new(), |it| format!("pop3s = \"{it}\"\n")),
             sieve = (listen.sieve).map_or(String::new(), |it| format!("sieve = \"{it}\"\n")),
+            lookups = (listen.lookups).map_or(String::new(), |it| format!("lookups = \"{it}\"\n")),
             tls = tls_table(&self.tls),
             security = security_table(&self.security),
             lmtp = listen.lmtp,
@@ -192,6 +193,10 @@ fn tls_table(files: &TlsFiles) -> String {
     if let Some(node) = &files.node {
         text += "# For peers and the admin API. `candor certify` renews it.\n";
         text += &(path_line("ca", &node.ca) + &pair_lines("node", &node.own));
+    }
+    for pair in &files.sni {
+        text += "\n[[tls.sni]]\n";
+        text += &(path_line("certificate", &pair.certificate) + &path_line("key", &pair.key));
     }
     text
 }

@@ -18,11 +18,11 @@ use candor_recorder::Recorder;
 use candor_service::HostService;
 use candor_tls::Acceptor;
 
-use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
+use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, NOT_LISTED, SaslEntrance};
 use super::listener::{Door, bind};
 use super::pop3::{self, Pop3};
-use super::sieve;
 use super::tls::NodeTls;
+use super::{lookups, sieve};
 
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
@@ -189,7 +189,16 @@ impl Doors {
             proxies: config.proxies.lmtp_proxies.clone(),
             networks: security.lmtp_networks.clone(),
             tls: lmtp_tls,
+            not_listed: NOT_LISTED,
         });
+        if let Some(address) = config.listen.lookups {
+            let entrance = Arc::new(LmtpEntrance {
+                not_listed: lookups::REFUSAL,
+                ..(*entrance).clone()
+            });
+            let (settings, service) = (settings.clone(), service.clone());
+            tokio::spawn(lookups::serve(address, entrance, settings, service));
+        }
         let shared = (entrance, settings, service.clone(), budget.clone());
         tokio::spawn(self.lmtp.serve(move |stream, peer| {
             let (entrance, settings, service, budget) = shared.clone();
@@ -296,6 +305,7 @@ pub fn reserved_files(config: &Config) -> u64 {
         + SPARE_FILES;
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);
+    let kept = kept + config.listen.lookups.map_or(0, |_| lookups::CONNECTIONS);
     let relay = config.delivery.relay.as_ref();
     kept + relay.map_or(0, |_| filter::Relay::MAX_CONNECTIONS as u64)
 }

@@ -26,7 +26,7 @@ const FAREWELL_BYTES: u64 = 64 << 10;
 const TLS_HANDSHAKE: u8 = 22;
 
 /// Not a 554: a list that lacks one of the provider's own servers must not bounce mail.
-const NOT_LISTED: &str = "421 4.7.1 Your address is not among this server's lmtp_networks\r\n";
+pub const NOT_LISTED: &str = "421 4.7.1 Your address is not among this server's lmtp_networks\r\n";
 const NEEDS_HTTPS: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
                            content-type: application/json\r\n\r\n\
                            {\"error\": \"this port speaks HTTPS only\"}\n";
@@ -71,10 +71,13 @@ impl ImapEntrance {
     }
 }
 
+#[derive(Clone)]
 pub struct LmtpEntrance {
     pub proxies: Vec<Network>,
     pub networks: Vec<Network>,
     pub tls: Option<Acceptor>,
+    /// For a client that is not among `networks`.
+    pub not_listed: &'static str,
 }
 
 impl LmtpEntrance {
@@ -88,7 +91,7 @@ impl LmtpEntrance {
             return Some((ClientStream::Clear(stream, self.tls.clone()), client));
         }
         // A new socket has room for one line, so a stranger holds no place among the connections.
-        let _ = rustix::io::write(&stream, NOT_LISTED.as_bytes());
+        let _ = rustix::io::write(&stream, self.not_listed.as_bytes());
         static WARNING: Seldom = Seldom::new();
         if WARNING.is_due() {
             tracing::warn!(%client, "refused an LMTP client that is not among lmtp_networks");

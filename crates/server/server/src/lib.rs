@@ -8,6 +8,7 @@ mod entrance;
 mod known_archive;
 mod layout;
 mod listener;
+mod lookups;
 mod memory;
 mod mounts;
 mod parting;

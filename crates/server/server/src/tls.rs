@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_admin_api::Certificates;
 use candor_cluster::{PeerTls, certified_name};
 use candor_config::{Config, CoordinatorChoice, NodeFiles};
-use candor_tls::{Acceptor, Connector, Mutual, Reload, Reloaded, TicketKeys};
+use candor_tls::{Acceptor, Connector, Mutual, NamedCertificates, Reload, Reloaded, TicketKeys};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,9 +42,14 @@ impl NodeTls {
         let mut tls = Self::default();
         if let Some(files) = &config.tls.mail {
             let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-            let imap = Acceptor::load(files.clone(), cores.div_ceil(CORES_PER_HANDSHAKE_THREAD))?;
+            let threads = cores.div_ceil(CORES_PER_HANDSHAKE_THREAD);
+            let named = NamedCertificates::load(&config.tls.sni)?;
+            let imap = Acceptor::load(files.clone(), named.clone(), threads)?;
             let imap = imap.with_ticket_keys(tls.ticket_keys.clone());
             tls.certificates.push(("mail", imap.files()));
+            if !config.tls.sni.is_empty() {
+                tls.certificates.push(("sni", named));
+            }
             (tls.lmtp, tls.imap) = (Some(imap.with_own_thread()?), Some(imap));
         }
         if let Some(NodeFiles { ca, own }) = &config.tls.node {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ServerConfig;
-use rustls::sign::SingleCertAndKey;
+use rustls::server::ResolvesServerCert;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
+use crate::by_name::{NamedCertificates, NamedPair, Resolver};
 use crate::handshakes::Handshakes;
 use crate::material::{Material, accepting_provider};
 use crate::reload::Loaded;
@@ -29,9 +30,16 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// Its handshakes never take more than `threads` cores.
-    pub fn load(files: PairFiles, threads: usize) -> Result<Self, TlsError> {
+    pub fn load(
+        files: PairFiles,
+        others: Arc<NamedCertificates>,
+        threads: usize,
+    ) -> Result<Self, TlsError> {
         let own = Some(files.clone());
-        let build = move |material: &Material| material.pair(&files).map(open_to_all);
+        let build = move |material: &Material| {
+            let (usual, others) = (NamedPair::new(material, &files)?.into(), others.clone());
+            Ok(open_to_all(Arc::new(Resolver { usual, others })))
+        };
         Self::new(Loaded::new(None, own, build)?, |it| it, threads)
     }
 
@@ -96,11 +104,11 @@ impl Acceptor {
     }
 }
 
-pub fn open_to_all(pair: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
+pub fn open_to_all(resolver: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
     let config = ServerConfig::builder_with_provider(accepting_provider())
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
         .with_no_client_auth()
-        .with_cert_resolver(pair);
+        .with_cert_resolver(resolver);
     Arc::new(config)
 }

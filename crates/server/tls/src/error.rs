@@ -25,6 +25,10 @@ pub enum TlsError {
         name: String,
         cause: Box<rustls::Error>,
     },
+    #[error("{0} has no DNS name in its subjectAltName, so no client would ever get it")]
+    Nameless(PathBuf),
+    #[error("{}", Vec::from_iter(.0.iter().map(Self::to_string)).join("; "))]
+    Several(Vec<Self>),
     #[error("cannot make a certificate: {0}")]
     Issuing(#[from] rcgen::Error),
     #[error("cannot start the threads for TLS handshakes: {0}")]

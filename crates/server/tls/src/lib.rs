@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod authority;
+mod by_name;
 mod connector;
 mod dateless;
 mod error;
@@ -18,6 +19,7 @@ mod tickets;
 
 pub use acceptor::Acceptor;
 pub use authority::{Authority, Issued};
+pub use by_name::NamedCertificates;
 pub use connector::{Connector, system_cas, verifying_client};
 pub use error::TlsError;
 pub use material::{PairFiles, provider};

@@ -1,6 +1,6 @@
 //! From PEM files to checked certificates and keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use x509_parser::extensions::GeneralName;
 
 use crate::TlsError;
 
@@ -107,6 +108,20 @@ impl Material {
         let (_, first) = x509_parser::parse_x509_certificate(&certificates[0])
             .map_err(|error| malformed(file, CERTIFICATES, error))?;
         Ok(first.validity().not_after.timestamp())
+    }
+
+    /// Those of the file's first certificate, in lower case.
+    pub fn dns_names(&self, file: &Path) -> Result<HashSet<String>, TlsError> {
+        let certificates = self.certificates(file)?;
+        let (_, first) = x509_parser::parse_x509_certificate(&certificates[0])
+            .map_err(|error| malformed(file, CERTIFICATES, error))?;
+        let names = (first.subject_alternative_name())
+            .map_err(|error| malformed(file, CERTIFICATES, error))?;
+        let names = names.iter().flat_map(|it| &it.value.general_names);
+        Ok(HashSet::from_iter(names.filter_map(|name| match name {
+            GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+            _ => None,
+        })))
     }
 }
 

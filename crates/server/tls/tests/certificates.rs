@@ -48,7 +48,7 @@ impl Site {
     }
 
     fn acceptor(&self) -> Acceptor {
-        Acceptor::load(self.own.clone(), 1).unwrap()
+        Acceptor::load(self.own.clone(), Default::default(), 1).unwrap()
     }
 
     async fn reach(&self, acceptor: &Acceptor, name: &str) -> io::Result<()> {

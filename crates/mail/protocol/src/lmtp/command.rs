@@ -67,7 +67,7 @@ fn recipient(arguments: &[u8]) -> Result<Command<'_>, Reply> {
 }
 
 /// Quotes are spelling: `"ann"@example.org` is `ann@example.org`.
-fn unquoted(mailbox: &[u8]) -> Option<String> {
+pub(super) fn unquoted(mailbox: &[u8]) -> Option<String> {
     let mailbox = str::from_utf8(mailbox).ok()?;
     let quoted = mailbox.strip_prefix('"');
     let Some((user, domain)) = quoted.and_then(|it| it.rsplit_once("\"@")) else {
@@ -111,13 +111,13 @@ fn closing_bracket(text: &[u8]) -> Option<usize> {
 }
 
 /// One too large for 64 bits is still a size, and too big.
-fn number(digits: &[u8]) -> Option<u64> {
+pub(super) fn number(digits: &[u8]) -> Option<u64> {
     let is_number = !digits.is_empty() && digits.iter().all(u8::is_ascii_digit);
     let digits = str::from_utf8(digits).ok().filter(|_| is_number)?;
     Some(digits.parse().unwrap_or(u64::MAX))
 }
 
-fn split_at_byte(text: &[u8], separator: u8) -> (&[u8], &[u8]) {
+pub(super) fn split_at_byte(text: &[u8], separator: u8) -> (&[u8], &[u8]) {
     match memchr::memchr(separator, text) {
         Some(at) => (&text[..at], &text[at + 1..]),
         None => (text, &[]),

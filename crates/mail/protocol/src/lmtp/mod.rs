@@ -5,6 +5,7 @@ mod command;
 pub(crate) mod connection;
 mod data;
 mod filing;
+pub mod lookups;
 mod recipient;
 mod recording;
 mod reply;
