@@ -23,7 +23,7 @@ Two partners that both copied accounts back would cancel each other's inflow for
 The simulator found one more wait, in 8 of 2,000 seeds. A repair could not copy accounts back, since their target had a dead mover's inflow of other slots, which nobody cancelled.
 A repair now ends such an inflow once it has stood still for 15 s.
 
-Seed 5494 failed by the simulator's fault. It stopped both movers just after one had cancelled the inflow that the other then released, and gave them no successor. Now one repairs after 5 s.
+Seed 5494 stopped both movers just after one had cancelled the inflow that the other then released: [released-slots-had-no-owner.md](bugs/released-slots-had-no-owner.md).
 
 A restore has no list, and makes one from the tables that it will restore. It makes none if a table may differ from what it read: after damage, or with log in doubt in mid-growth.
 

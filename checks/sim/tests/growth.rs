@@ -6,12 +6,21 @@ use candor_sim::growth::{Counts, GROWTH};
 
 const SEEDS: u64 = 60;
 
-#[test]
-fn an_abandoned_inflow_of_other_slots_holds_up_no_settling() {
-    GROWTH.run_many(6573..6574, 1, |result| {
+fn run(seed: u64) {
+    GROWTH.run_many(seed..seed + 1, 1, |result| {
         result.unwrap_or_else(|failure| panic!("{failure}"));
         ControlFlow::Continue(())
     });
+}
+
+#[test]
+fn an_abandoned_inflow_of_other_slots_holds_up_no_settling() {
+    [6495, 6573].into_iter().for_each(run);
+}
+
+#[test]
+fn released_slots_get_an_owner_though_no_mover_is_left() {
+    [5276, 5494].into_iter().for_each(run);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::task::{Context, Poll, Waker};
 
 use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::*;
-use candor_mover::{Databases, Mover, SlotPlan};
+use candor_mover::{Databases, Mover, OWNERLESS_LOOK_INTERVAL, SlotPlan};
 use candor_store::Epoch;
 use futures_util::future::{join, join_all, join3, select};
 use rand::SeedableRng;
@@ -65,6 +65,7 @@ fn run(seed: u64) -> Counts {
     // The other clusters grew before there were plans.
     world.state().slot_plan =
         (!seed.is_multiple_of(4)).then(|| SlotPlan(vec![vec![SlotRange::ALL]]));
+    world.state().crosses_release = seed % 5 == 1;
     let run = Run {
         stride: [Stride::USUAL, Stride::SHORTEST][world.draw(2) as usize],
         world,
@@ -111,7 +112,14 @@ impl Run {
         let world = &self.world;
         self.found().await;
         let users = join_all((0..USERS).map(|it| User::log_in(world, address(it)))).await;
-        let (is_over, ends_early) = (Cell::new(false), world.draw(2) == 0);
+        let crosses_release = world.state().crosses_release;
+        let (is_over, ends_early) = (Cell::new(false), world.draw(2) == 0 || crosses_release);
+        let early_end = async {
+            match crosses_release {
+                true => world.until(|it| (!it.crosses_release).then_some(())).await,
+                false => world.pause_up_to(8000).await,
+            }
+        };
         let work = async |user: &User| {
             while !is_over.get() {
                 user.act().await;
@@ -125,7 +133,7 @@ impl Run {
         let troubled = async {
             let troubles = join3(self.kill_copies(), self.take_backups(), self.be_a_rival());
             match ends_early {
-                true => race(race(&mut growing, world.pause_up_to(8000)), troubles).await,
+                true => race(race(&mut growing, early_end), troubles).await,
                 false => race(&mut growing, troubles).await,
             }
             (world.state().groups.values_mut()).for_each(|it| it.0.start_dead_copies());
@@ -135,15 +143,11 @@ impl Run {
             join(troubled, join_all(users.iter().map(work))).await;
             join_all(users.iter().map(User::compare_all)).await;
         };
-        // A real growth never stands still for long: the next node takes over, and begins with this.
-        let taken_over = async {
-            world
-                .until(|_| (ends_early && is_over.get()).then_some(()))
-                .await;
-            world.sleep(std::time::Duration::from_secs(5)).await;
-            _ = Mover(world).repair().await;
-        };
-        race(checked, join(self.open_what_is_released(), taken_over)).await;
+        let duties = join(
+            self.open_what_is_released(),
+            self.repair_what_is_ownerless(),
+        );
+        race(checked, duties).await;
         if !ends_early {
             self.check_whole_databases().await;
         }
@@ -285,6 +289,15 @@ impl Run {
             for id in self.ids() {
                 _ = async { mover.open_if_released(id, &mover.report(id).await?).await }.await;
             }
+        }
+    }
+
+    async fn repair_what_is_ownerless(&self) {
+        let mover = Mover(&self.world);
+        loop {
+            mover.0.sleep(OWNERLESS_LOOK_INTERVAL).await;
+            let look = async |id| mover.repair_if_ownerless(&mover.report(id).await?).await;
+            join_all(self.ids().map(look)).await;
         }
     }
 

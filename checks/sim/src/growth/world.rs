@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, AttemptId, Call, Clock, Refusal, Request, SlotRange, Ticket};
+use candor_mail::{Change, HandoverStep, Operation, SlotOrder};
 use candor_mover::{Databases, SlotPlan};
 use candor_replica::{Input, NodeId, PATROL, TICK};
 use candor_router::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
@@ -37,6 +38,8 @@ pub(super) struct State {
     /// No call reaches it.
     pub silent: Option<DatabaseId>,
     pub forcing_floor: Epoch,
+    /// The next inflow with accounts is cancelled just before its release, as by a rival's repair.
+    pub crosses_release: bool,
     calls: BTreeMap<u64, OpenCall>,
     results: BTreeMap<u64, Result<Answer, Refusal>>,
     last_number: u64,
@@ -168,6 +171,7 @@ impl World {
             silent: None,
             slot_plan: None,
             forcing_floor: Epoch(0),
+            crosses_release: false,
             calls: BTreeMap::new(),
             results: BTreeMap::new(),
             last_number: 0,
@@ -199,6 +203,11 @@ impl World {
             .await;
     }
 
+    async fn send(&self, database: DatabaseId, request: Request) -> Result<Answer, Refusal> {
+        let number = self.state().begin(database, request);
+        self.until(|state| state.results.remove(&number)).await
+    }
+
     /// As a node does that has never heard of a move.
     pub async fn call_owner(&self, request: Request) -> Result<Answer, Refusal> {
         let (mut database, deadline) = (DatabaseId(0), self.state().now + CALL_TIMEOUT);
@@ -211,6 +220,19 @@ impl World {
         }
         Err(Refusal::Unavailable)
     }
+}
+
+fn cancellation_of_release(request: &Request) -> Option<(DatabaseId, Request)> {
+    let Operation::Change(Change::Handover(_, step)) = &request.operation else {
+        return None;
+    };
+    let HandoverStep::Order(SlotOrder::Release(handover), accounts) = step else {
+        return None;
+    };
+    let step = HandoverStep::Order(SlotOrder::Cancel(handover.attempt), Vec::new());
+    let mut cancel = request.clone();
+    cancel.operation = Operation::Change(Change::Handover(handover.timeline, step));
+    (!accounts.is_empty()).then_some((handover.owner, cancel))
 }
 
 impl Databases for &World {
@@ -231,8 +253,15 @@ impl Databases for &World {
             self.sleep(ROUND).await;
             return Err(Refusal::Unavailable);
         }
-        let number = self.state().begin(database, request);
-        self.until(|state| state.results.remove(&number)).await
+        if self.state().crosses_release
+            && let Some((target, cancel)) = cancellation_of_release(&request)
+        {
+            _ = self.send(target, cancel).await;
+            let released = self.send(database, request).await;
+            self.state().crosses_release &= released.is_err();
+            return released;
+        }
+        self.send(database, request).await
     }
 
     async fn secure(&self, database: DatabaseId) -> Result<(), String> {

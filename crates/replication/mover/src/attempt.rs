@@ -32,7 +32,7 @@ const MAX_EXTENSIONS: usize = 120;
 /// A failover of the source ends one.
 const MAX_CLOSURES: usize = 3;
 /// Longer than any one call of a living mover takes.
-const ABANDONED_AFTER_SECONDS: u32 = 15;
+pub(crate) const ABANDONED_AFTER_SECONDS: u32 = 15;
 /// The first takes long, so that much has changed meanwhile.
 const PASSES_WHILE_OPEN: usize = 2;
 
@@ -91,7 +91,7 @@ impl<D: Databases> Mover<D> {
     }
 
     /// Whoever began it. It is opened if its source has released it, and else cancelled on both sides.
-    async fn end_inflow(&self, target: Party) -> Result<()> {
+    pub(crate) async fn end_inflow(&self, target: Party) -> Result<()> {
         let Some(inflow) = self.report(target.id).await?.table.and_then(|it| it.inflow) else {
             return Ok(());
         };
@@ -244,7 +244,7 @@ impl<D: Databases> Mover<D> {
                 return Ok(());
             }
         }
-        // If its source is away, the growth's next try repairs those slots.
+        // A source that is away repairs those slots once it is back.
         _ = self
             .open_if_released(target.id, &self.report(target.id).await?)
             .await;

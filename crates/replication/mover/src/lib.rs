@@ -9,6 +9,7 @@ mod attempt;
 mod copying;
 mod evening;
 mod mover;
+mod ownerless;
 mod plan;
 pub mod repair;
 
@@ -20,6 +21,7 @@ use candor_store::Epoch;
 
 pub use evening::SlotMove;
 pub use mover::Mover;
+pub use ownerless::OWNERLESS_LOOK_INTERVAL;
 pub use plan::{Scope, SlotPlan};
 
 pub trait Databases: Sync {

@@ -7,7 +7,7 @@ use candor_cluster::{Coordinator, CoordinatorError, Orders};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{SlotRange, SlotReport};
-use candor_mover::{Databases, MoveError, Mover};
+use candor_mover::{Databases, MoveError, Mover, OWNERLESS_LOOK_INTERVAL};
 use candor_store::Epoch;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -32,6 +32,7 @@ pub(crate) fn start(host: &Host, coordinator: &Coordinator) {
     tokio::spawn(follow_owners(mover(), coordinator.clone()));
     tokio::spawn(settle_own_databases(mover()));
     tokio::spawn(open_released_slots(mover()));
+    tokio::spawn(repair_ownerless_slots(mover()));
 }
 
 /// The lowest node that is up does it. If two think so, they only hinder each other.
@@ -196,5 +197,17 @@ async fn open_released_slots(mover: Mover<HostDatabases>) {
         let openings =
             known.map(|(id, it)| timeout(SOURCE_TIMEOUT, mover.open_if_released(id, it)));
         join_all(Vec::from_iter(openings)).await;
+    }
+}
+
+/// The same, if the target's inflow was cancelled meanwhile. It needs no order to grow.
+async fn repair_ownerless_slots(mover: Mover<HostDatabases>) {
+    let host = &mover.0.0;
+    host.layout().added.await_more_than(0).await;
+    loop {
+        sleep(OWNERLESS_LOOK_INTERVAL).await;
+        let own = host.own_slot_reports();
+        let repairs = (own.iter().flat_map(|it| &it.1)).map(|it| mover.repair_if_ownerless(it));
+        join_all(Vec::from_iter(repairs)).await;
     }
 }
