@@ -389,6 +389,9 @@ impl Cluster {
                 "last source deleted: node {node} alone has page {page}"
             );
         }
+        if !is_kept {
+            self.operator.old_copies_set_aside.push(node);
+        }
         self.totals.hit(Path::CopyRemoved);
         self.swap_disk(node, MemoryDisk::new());
         self.sources.forget(node);

@@ -17,6 +17,8 @@ use super::world::{Cluster, Event};
 pub(super) struct Operator {
     /// What each node's disk held when its copy was set aside.
     set_aside: Vec<(NodeId, MemoryDisk)>,
+    /// The nodes that have set a dismissed copy aside. Its files are no source of pages here.
+    pub old_copies_set_aside: Vec<NodeId>,
     /// How many of those each node had when its disk was last replaced.
     gone: BTreeMap<NodeId, usize>,
 }
@@ -91,6 +93,10 @@ impl Cluster {
     pub fn set_aside(&self, node: NodeId) -> impl Iterator<Item = &MemoryDisk> {
         let all = self.operator.set_aside.iter();
         all.filter_map(move |(of, disk)| (*of == node).then_some(disk))
+    }
+
+    pub fn has_set_old_copy_aside(&self, node: NodeId) -> bool {
+        self.operator.old_copies_set_aside.contains(&node)
     }
 
     /// They go with the node's disk.

@@ -77,7 +77,13 @@ fn copies_on_a_forgotten_timeline_yield_to_them() {
 }
 
 /// Whichever clock was ahead, the copies find the same at the upgrade, so no rule can choose.
-fn upgrade_after_two_forcings(seconds_apart: i64, harm_coordinator: fn(&mut Cluster)) {
+/// The nodes in `late` reach the coordinator after the others.
+fn upgrade_after_two_forcings(
+    seconds_apart: i64,
+    harm_coordinator: fn(&mut Cluster),
+    late: &[NodeId],
+    expected: WaitReason,
+) {
     let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
     Sabotage::set(Some(Sabotage::KeepPlacementNumber));
     let [_, one, other] = force_twice_apart(&mut cluster, seconds_apart);
@@ -91,37 +97,89 @@ fn upgrade_after_two_forcings(seconds_apart: i64, harm_coordinator: fn(&mut Clus
     cluster.set_load(false);
     for _ in 0..2 {
         MACHINES.into_iter().for_each(|node| cluster.kill(node));
+        late.iter().for_each(|&it| cluster.cut_off_coordinator(it));
         MACHINES.into_iter().for_each(|node| cluster.start(node));
-        let goes_on = cluster.run_until(20 * SECOND, |it| it.active().is_some());
-        assert!(!goes_on, "a clock has chosen");
+        for time in [2 * SECOND, 20 * SECOND] {
+            let goes_on = cluster.run_until(time, |it| it.active().is_some());
+            assert!(!goes_on, "a clock has chosen");
+            cluster.reconnect_coordinator();
+        }
         let reason = |node| Some(cluster.status(node)?.waiting?.reason);
         let reasons = MACHINES.map(reason);
-        // After an unseen restore, it depends on whose copy claims first.
-        let expected = match cluster.assignment().forked {
-            true => WaitReason::LeftOutWentOn,
-            false => WaitReason::MayBeLeftOut,
-        };
         assert!(reasons.contains(&Some(expected)), "{reasons:?}");
     }
-    if cluster.assignment().forked {
-        cluster.force(&cluster.loss().expect("it waits"));
-    } else {
-        cluster.vouch_for_silent_nodes();
+    match expected {
+        WaitReason::MayBeLeftOut => cluster.vouch_for_silent_nodes(),
+        _ => cluster.force(&cluster.loss().expect("it waits")),
     }
     cluster.run_for(30 * SECOND);
     let active = cluster.active().expect("it waits");
-    assert_eq!(timeline_of(&cluster, active) == later, seconds_apart > 0);
+    if seconds_apart > 0 && expected == WaitReason::MayBeLeftOut {
+        assert_eq!(timeline_of(&cluster, active), later);
+    } else {
+        assert_ne!(timeline_of(&cluster, active), later);
+        assert!(cluster.copies().contains(&NEW));
+        let keeps_mail = |it| cluster.has_set_old_copy_aside(it);
+        assert!(
+            keeps_mail(one) && keeps_mail(other),
+            "the later mail is gone"
+        );
+    }
     assert_delivers_within(&mut cluster, one, 3 * SECOND);
 }
 
 #[test]
 fn two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator() {
+    let restore = Cluster::restore_coordinator_visibly;
     for seconds_apart in [24 * 3600, -1000, -24 * 3600] {
-        upgrade_after_two_forcings(seconds_apart, Cluster::restore_coordinator_visibly);
+        upgrade_after_two_forcings(seconds_apart, restore, &[], WaitReason::MayBeLeftOut);
     }
 }
 
 #[test]
 fn they_wait_too_if_the_coordinator_went_back_unseen() {
-    upgrade_after_two_forcings(-1000, Cluster::restore_coordinator);
+    let ([named, one, other], restore) = (NODES, Cluster::restore_coordinator);
+    let earlier = [named, NEW, OTHER_NEW];
+    upgrade_after_two_forcings(24 * 3600, restore, &earlier, WaitReason::MayBeLeftOut);
+    for seconds_apart in [24 * 3600, -1000] {
+        upgrade_after_two_forcings(
+            seconds_apart,
+            restore,
+            &[one, other],
+            WaitReason::LeftOutWentOn,
+        );
+    }
+}
+
+/// Two nodes return with copies on the forced timeline, which have been rebuilt elsewhere.
+fn restore_after_one_forcing(restore: fn(&mut Cluster), is_backup_new: bool) {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    let [third, one, other] = NODES;
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    force_after_a_restore(&mut cluster, [one, other]);
+    cluster.start(third);
+    cluster.run_for(5 * SECOND);
+    for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
+        cluster.kill(leaving);
+        move_copy(&mut cluster, leaving, joining);
+    }
+    cluster.run_for(SECOND);
+    if is_backup_new {
+        cluster.back_up_coordinator();
+    }
+    MACHINES.into_iter().for_each(|node| cluster.kill(node));
+    restore(&mut cluster);
+    MACHINES.into_iter().for_each(|node| cluster.start(node));
+    let goes_on = cluster.run_until(10 * SECOND, |it| it.active().is_some());
+    let waits = MACHINES.map(|it| cluster.status(it)?.waiting);
+    assert!(goes_on, "{waits:?}");
+    cluster.finish();
+}
+
+#[test]
+fn old_copies_of_the_only_forcing_withhold_no_votes() {
+    restore_after_one_forcing(Cluster::restore_coordinator_visibly, true);
+    restore_after_one_forcing(Cluster::restore_coordinator_visibly, false);
+    restore_after_one_forcing(Cluster::restore_coordinator, true);
 }

@@ -78,11 +78,22 @@ impl Context {
             }
             false => is_outnumbered || claim.published > timeline,
         };
-        is_rival && !is_ordered
+        is_rival && !is_ordered && !claim.rests_on(timeline)
     }
 }
 
 impl Seen {
+    /// Whether the forcing that began `timeline` gave this placement its number. One whose claim was
+    /// repeated gave a slightly lower one, which counts only if the timeline was published too.
+    fn rests_on(&self, timeline: Epoch) -> bool {
+        let own = u64::from(timeline.0) * VERSIONS_PER_EPOCH;
+        let least = match self.published >= timeline {
+            true => first_number(timeline),
+            false => own,
+        };
+        (least..own + VERSIONS_PER_EPOCH).contains(&self.placement_number)
+    }
+
     /// Whether its placement comes from a forcing that the record has not published.
     pub fn has_forgotten_forcing(&self) -> bool {
         let published = u64::from(self.published.0) * VERSIONS_PER_EPOCH;
