@@ -50,7 +50,8 @@ Its log writes made the node a suspect, and all its actives handed over.
 | Votes for each disk | Every message of the detector would change |
 | **The node names the copies on its quick disks, and their passives leave them be** | The only one built. Detection is untouched, and a lost word only brings back the old behaviour |
 
-The word goes out before the pong that can bring the votes. The simulator has one disk a node, where no word is ever sent, so only unit tests and real processes cover this.
+The word goes out before the pong that can bring the votes. The simulator's `other_disk` scenarios give a node a second disk, of which only the log writes' times exist.
+The active stays beside it, and leaves once its own disk, links or processor slow down. Random runs have no second disk.
 
 ## The small files stay apart
 

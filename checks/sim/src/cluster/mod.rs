@@ -39,6 +39,7 @@ mod moves;
 mod network;
 mod node;
 mod operator;
+mod other_disk;
 mod paths;
 mod place;
 mod process;

@@ -34,6 +34,7 @@ pub(super) enum Local {
     Alarm,
     Patrol,
     HealthTick,
+    OtherDiskWrite,
     Health(NodeId, HealthMessage),
     Input(Input),
     Poll(NodeId, Poll),
@@ -68,6 +69,7 @@ pub(super) struct Process {
     /// Numbers the requests to the coordinator. It also rises when the copy closes.
     pub requests: u64,
     pub pacer: Pacer,
+    pub other_disk: super::other_disk::OtherDisk,
     /// Its copy has moved away, or has never been here.
     pub has_no_copy: bool,
     /// The record that has dismissed its copy, and the end of that copy's log.
@@ -94,6 +96,7 @@ impl Process {
         Self {
             run,
             pacer,
+            other_disk: Default::default(),
             router: Router::new(run),
             paused: None,
             verification: Verification::NotAsked,
@@ -209,6 +212,7 @@ impl Cluster {
                 let delay = PATROL.div_f64(self.nodes[node].clock.rate);
                 self.tell(node, delay, Local::Patrol);
             }
+            Local::OtherDiskWrite => self.write_to_other_disk(node),
             Local::HealthTick => self.tick_health(node),
             Local::Health(from, message) => self.hear_of_health(node, from, message),
             Local::Input(input) => self.input(node, input),

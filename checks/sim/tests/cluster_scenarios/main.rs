@@ -21,6 +21,7 @@ mod lost_frames;
 mod lost_maps;
 mod moves;
 mod old_copies;
+mod other_disk;
 mod overlaps;
 mod partitions;
 mod patrols;

@@ -8,13 +8,13 @@ use candor_sim::cluster::{Cluster, NODES, Path};
 
 use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario, scenario_of};
 
-const NOTICED_WITHIN: Duration = Duration::from_secs(2);
-const BACK_WITHIN: Duration = Duration::from_secs(120);
+pub const NOTICED_WITHIN: Duration = Duration::from_secs(2);
+pub const BACK_WITHIN: Duration = Duration::from_secs(120);
 const LINK_DELAY: Duration = Duration::from_millis(150);
 
 type Sickness = fn(&mut Cluster, NodeId);
 
-const SICKNESSES: [(Sickness, Symptom); 4] = [
+pub const SICKNESSES: [(Sickness, Symptom); 4] = [
     (cap_ios, Symptom::Disk),
     (delay_ios, Symptom::Disk),
     (stall_disk, Symptom::Disk),
@@ -51,13 +51,13 @@ fn delay_links(cluster: &mut Cluster, node: NodeId) {
     cluster.delay_links_from(node, LINK_DELAY);
 }
 
-fn cure(cluster: &mut Cluster, node: NodeId) {
+pub fn cure(cluster: &mut Cluster, node: NodeId) {
     cluster.free_disk(node);
     cluster.heal_network();
 }
 
 /// Keeps the log of the one database as busy as a server's would be.
-fn deliver_for(cluster: &mut Cluster, through: NodeId, time: Duration) {
+pub fn deliver_for(cluster: &mut Cluster, through: NodeId, time: Duration) {
     let until = cluster.now() + time;
     while cluster.now() < until {
         cluster.deliver(through).expect("mail is saved");

@@ -45,7 +45,7 @@ pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
 pub use failover::{CleanStop, Stopping};
 pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use health::{
-    Evidence, Health, HealthActions, HealthMessage, PacketCounts, Suspicion, Symptom,
+    Evidence, Health, HealthActions, HealthMessage, LogWrite, PacketCounts, Suspicion, Symptom,
 };
 pub use history::EpochHistory;
 pub use identity::{DataFolderId, InstanceId, Member};

@@ -146,7 +146,7 @@ struct State {
 }
 
 /// A write of the log that is under way. One that is merely dropped is not measured.
-pub(crate) struct LogWrite {
+pub struct LogWrite {
     health: Health,
     database: DatabaseId,
 }
@@ -294,12 +294,12 @@ impl Health {
     }
 
     /// `disk` has the gauges of the copy's own disk.
-    pub(crate) fn note_disk_of(&self, database: DatabaseId, disk: &Self) {
+    pub fn note_disk_of(&self, database: DatabaseId, disk: &Self) {
         let key = Arc::as_ptr(&disk.0) as DiskKey;
         self.0.lock().disks.note_home(database, key);
     }
 
-    pub(crate) fn begin_log_write(&self, database: DatabaseId, now: Duration) -> LogWrite {
+    pub fn begin_log_write(&self, database: DatabaseId, now: Duration) -> LogWrite {
         self.0.lock().gauges.begin_log_write(database, now);
         let health = self.clone();
         LogWrite { health, database }
