@@ -1,6 +1,7 @@
 """The verdict of `candor status`, its exit codes, and the overview behind them."""
 
 from harness.case import ClusterCase
+from harness.cluster import address
 from harness.system import wait_until
 
 
@@ -37,3 +38,12 @@ class Verdict(ClusterCase):
         first.kill()
         self.await_verdict(2, "CRITICAL")
         self.assertEqual(self.cluster.command("status").returncode, 1)
+
+    def test_it_is_critical_while_every_disk_of_a_database_hangs(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        session = self.cluster.node(1).imap(address(0))
+        for node in self.cluster.nodes:
+            node.fault("slow", delay_ms=60_000)
+        session.socket.sendall(b"x CREATE Stuck\r\n")
+        wait_until(lambda: all(it["problem"] for it in self.cluster.databases()[0]["copies"]), "the hang")
+        self.assertEqual(self.cluster.command("status", "--check").returncode, 2)

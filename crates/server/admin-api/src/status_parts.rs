@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
+use candor_host::DiskState;
+use candor_replica::{Fullness, SpaceReport};
 use serde::{Deserialize, Serialize};
 
 use crate::overview::Overview;
@@ -77,10 +79,18 @@ fn summarize(status: ClusterStatus) -> Summary {
 }
 
 fn is_notable_node(node: &NodeStatus) -> bool {
-    let is_filling = node
-        .disk
-        .is_some_and(|it| it.fullness != candor_replica::Fullness::Normal);
-    !node.up || node.draining || node.suspected.is_some() || node.no_vote.is_some() || is_filling
+    let is_filling =
+        |space: Option<SpaceReport>| space.is_some_and(|it| it.fullness != Fullness::Normal);
+    let has_bad_disk = node
+        .disks
+        .iter()
+        .any(|it| it.state != DiskState::Retired && (it.fault.is_some() || is_filling(it.space)));
+    !node.up
+        || node.draining
+        || node.suspected.is_some()
+        || node.no_vote.is_some()
+        || is_filling(node.disk)
+        || has_bad_disk
 }
 
 fn is_notable_database(database: &DatabaseStatus) -> bool {

@@ -45,6 +45,13 @@ fn of_service(database: &DatabaseStatus) -> Vec<Problem> {
             }
         };
         add(Critical, ProblemKind::DatabaseOffline, text);
+    } else if (database.copies.iter())
+        .filter(|it| it.state != CopyState::Down)
+        .count()
+        < 2
+    {
+        let text = format!("Database {id} can save no mail: fewer than two of its copies work.");
+        add(Critical, ProblemKind::DatabaseOffline, text);
     }
     if let Some(shortage) = &database.short_of_room {
         let text = format!("Database {id} is SHORT OF ROOM, so {shortage}.");
