@@ -161,6 +161,23 @@ class Mounts(Orders, ClusterCase):
         self.accepted("add", node, 2, "--replace", "--wait")
         self.assert_serves_all_mail(node)
 
+    def test_a_running_copy_lets_go_of_a_disk_that_is_taken_away_or_replaced(self):
+        node = self.start_with_mail(disks=2)
+        (id,) = held_by(node, 2)
+        disk, away = node.data / "disk2", self.folder / "old-disk"
+        self.assert_serves_all_mail(node)
+        disk.rename(away)
+        wait_until(lambda: node.copies()[id]["state"] == "down", "the copy to close")
+        self.assertIn(node.id, [it["id"] for it in node.admin("GET", "/v1/status/summary")["nodes"]])
+        away.rename(disk)
+        self.assert_serves_all_mail(node)
+
+        disk.rename(away)
+        disk.mkdir()
+        self.accepted("add", node, 2, "--replace")
+        wait_until((disk / f"db{id}/pages").exists, "a copy on the new disk")
+        self.assert_serves_all_mail(node)
+
     def test_a_node_with_one_disk_gains_another_and_outlives_the_loss_of_its_manifest(self):
         node = self.start_with_mail()
         self.assertEqual((homes(node), list(node.data.glob("disks*"))), ({0: 1, 1: 1}, []))

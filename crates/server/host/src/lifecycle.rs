@@ -100,7 +100,7 @@ async fn keep_opening(
                 copy.open(&host, database);
                 // They may have changed while it had no way to hear of that.
                 copy.drive(&host, [Work::Input(Input::Voters(host.voters()))]);
-                serve(&host, &copy, &mut saved).await;
+                serve(&host, &copy, &mut saved, folder).await;
                 retry = FIRST_RETRY;
             }
             Err(error) => {
@@ -136,9 +136,18 @@ async fn pause(host: &Host, copy: &Arc<HostedCopy>, length: Duration) {
 }
 
 /// Ends when the copy has failed or been dismissed, and is closed.
-async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
+async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement, folder: DataFolderId) {
+    let running = async {
+        tokio::select! {
+            failure = run(host, copy) => failure,
+            () = host.await_loss_of_disk(copy.id, folder) => {
+                copy.drive(host, [Work::Input(Input::Dismiss)]);
+                run(host, copy).await
+            }
+        }
+    };
     let (failure, dismissal) = tokio::select! {
-        failure = run(host, copy) => (failure, None),
+        failure = running => (failure, None),
         () = host.await_departure(copy.id) => return host.leave_disk(copy).await,
         record = host.await_dismissal(copy, saved) => {
             let log = copy.inspect(|database| {

@@ -13,6 +13,7 @@ use crate::{Host, forcing, incidents, space};
 
 const LOOK_FOR_DISK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
+const NO_ANSWER: &str = "it does not answer";
 
 impl Host {
     /// Call it once for each disk, before a copy opens there.
@@ -71,6 +72,24 @@ impl Host {
         .await
     }
 
+    /// Ends once the disk on which the copy was opened as `folder` is no longer at its path. Its open
+    /// files may still work, but the next start would not find them.
+    pub(crate) async fn await_loss_of_disk(&self, database: DatabaseId, folder: DataFolderId) {
+        let volumes = &self.0.volumes;
+        let volume = volumes.of(database);
+        let mut presence = volume.presence.subscribe();
+        loop {
+            (presence.changed().await).expect("the volume has the sender");
+            let is_missing = matches!(&*presence.borrow(), Some(Err(why)) if why != NO_ANSWER);
+            let id = volumes.manifest.read().disks[&volume.number].folder;
+            let is_replaced = (id.zip(volumes.home(database)))
+                .is_some_and(|(id, home)| id.0 ^ home.salt != folder.0);
+            if is_missing || is_replaced {
+                return;
+            }
+        }
+    }
+
     fn choose_home(&self, database: DatabaseId) -> Result<Home, DiskRefusal> {
         let mut sound = self.sound_volumes();
         let old = self.0.volumes.manifest.read().old_copies.clone();
@@ -122,9 +141,7 @@ async fn watch_presence(host: Host, volume: Arc<Volume>) {
         let presence = Some(match timeout(LOOK_TIMEOUT, &mut looking).await {
             Ok(presence) => presence,
             Err(_) => {
-                volume
-                    .presence
-                    .send_replace(Some(Err("it does not answer".into())));
+                volume.presence.send_replace(Some(Err(NO_ANSWER.into())));
                 looking.await
             }
         });
