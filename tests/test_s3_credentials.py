@@ -86,7 +86,7 @@ class Expiry(ArchiveCase):
         os.environ.update(AWS_SHARED_CREDENTIALS_FILE=str(file), AWS_PROFILE="mail")
         self.start(databases=1, users=1)
         self.archive_new_mail()
-        self.gateway.token = "second=="
+        self.gateway.token = "sec#on;d=="
         issue("bad\x01token")
         self.await_complaint("aws_session_token must be printable")
         issue(self.gateway.token)

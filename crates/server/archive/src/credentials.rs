@@ -38,6 +38,8 @@ impl CredentialsFile {
 
     fn read(&self) -> Result<AwsCredential, Unusable> {
         let mut file = Ini::new_cs();
+        // A secret may have `#` and `;` in it.
+        file.set_inline_comment_symbols(Some(&[]));
         (file.read(fs::read_to_string(&self.path)?)).map_err(|_| Unusable::Malformed)?;
         // The values go into headers.
         let optional = |name| match file.get(&self.profile, name) {
