@@ -205,6 +205,9 @@ async fn open(
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {
         disk.release(config.database);
+        if Sabotage::ThinCopies.is_on() {
+            candor_store::thin::create(config, &*disk)?;
+        }
         Store::open(config, cache, OpenMode::Salvage).finish(&*disk)
     };
     match tokio::task::spawn_blocking(opening).await {

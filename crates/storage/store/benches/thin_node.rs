@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_disk::{Buffer, CountingDisk, DatabaseId, FileKind, MemoryDisk};
+use candor_store::thin::{BODY_PAGES, PAGES};
 use candor_store::{Config, Event, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Patched};
 use candor_store::{ReadId, Store};
 use tempfile::TempDir;
 
-use thin::{PAGES, ThinDisk};
+use thin::ThinDisk;
 
 /// Set for the process that is measured, so that its memory is the node's alone.
 const FOLDER_VARIABLE: &str = "CANDOR_BENCH_THIN_FOLDER";
@@ -39,7 +40,7 @@ fn disks(folder: &Path) -> Vec<Disk> {
         CountingDisk::new(ThinDisk::new(
             folder,
             config,
-            setting("CANDOR_BENCH_BODY_PAGES", 5),
+            setting("CANDOR_BENCH_BODY_PAGES", BODY_PAGES),
         ))
     };
     (0..setting("CANDOR_BENCH_COPIES", 48)).map(disk).collect()

@@ -25,6 +25,7 @@ mod routine;
 pub mod sabotage;
 mod set_aside;
 mod store;
+pub mod thin;
 mod waiting;
 
 pub use access::{Interrupt, JobError, MAX_JOB_PAGES, ReadPages, WritePages};

@@ -15,6 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::envelope::{self, Checksum, ENVELOPE_BYTES, Envelope};
 use crate::sabotage::Sabotage;
+use crate::thin;
 use crate::{Damage, Epoch, Identity, Lsn, PageId, Position};
 
 pub const PAGE_BYTES: usize = 16 * 1024;
@@ -172,6 +173,7 @@ impl VerifiedPage {
                 Damage::OtherHistory
             }
             Ok(_) if Sabotage::NoVersionCheck.is_on() => return Ok(Self::seal(image, expected)),
+            Ok(Lsn::NEVER) if thin::is_hole(&expected) => return Ok(Self::seal(image, expected)),
             Ok(Lsn::NEVER) => Damage::Blank,
             Ok(found) if found < expected.version => Damage::Stale { found },
             Ok(found) => Damage::Ahead { found },

@@ -47,6 +47,8 @@ pub enum Sabotage {
     LeakBodyPages,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
+    /// For benchmarks: a new copy claims 200 GB, and holes pass for its pages. See [`crate::thin`].
+    ThinCopies,
     /// A rebuild will not start from an image that is torn or has rotted.
     NoRottenBase,
     /// The ring recycles the log of a page that was never read back right.
@@ -131,7 +133,7 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 19] = [
+        pub const NAMES: [(&str, Self); 20] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("no-archive-check", Self::NoArchiveCheck),
@@ -144,6 +146,7 @@ mod switches {
             ("retry-without-id", Self::RetryWithoutId),
             ("run-late-changes", Self::RunLateChanges),
             ("no-page-check", Self::NoPageCheck),
+            ("thin-copies", Self::ThinCopies),
             ("no-rotten-base", Self::NoRottenBase),
             ("recycle-last-source", Self::RecycleLastSource),
             ("no-precaution", Self::NoPrecaution),

@@ -1,20 +1,13 @@
-//! A copy of 200 GB that takes a second to make, and 70 MB of disk.
-//!
-//! Its map, root and log are real files. Its pages are empty, so the disk makes each up as it is read.
+//! A disk that holds one thin copy. It makes each page up as it is read, and keeps written ones in memory.
 
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileDisk, FileId, FileKind, SegmentName};
-use candor_store::VerifiedPage;
-use candor_store::{Config, Epoch, LogPoint, Lsn, MapDraft, PAGE_BYTES, PageId, Position};
+use candor_store::thin::{self, PAGES};
+use candor_store::{Config, PAGE_BYTES, PageId, VerifiedPage};
 use parking_lot::Mutex;
-
-pub const PAGES: u32 = (200_000_000_000 / PAGE_BYTES as u64) as u32;
-/// Years of mail. A young log would flatter the map.
-const LOG_BYTES: u64 = 2 << 40;
-const EPOCH: Epoch = Epoch(1);
 
 pub struct ThinDisk {
     pub config: Config,
@@ -34,41 +27,17 @@ impl ThinDisk {
         }
     }
 
-    /// Scattered over the whole log, as after much deleting and reuse.
-    fn version(&self, page: PageId) -> Lsn {
-        let body = u64::from(page.0 / self.body_pages);
-        let position = Position::START + body.wrapping_mul(0x9e37_79b9_7f4a_7c15) % LOG_BYTES;
-        Lsn {
-            epoch: EPOCH,
-            position,
-        }
-    }
-
     pub fn page(&self, page: PageId) -> VerifiedPage {
-        VerifiedPage::made_up(self.config.identity, page, self.version(page))
+        VerifiedPage::made_up(
+            self.config.identity,
+            page,
+            thin::version(page, self.body_pages),
+        )
     }
 
     /// Writes the map and the root.
     pub fn install(&self) {
-        let mut draft = MapDraft::default();
-        draft.observe(self.version(PageId(0)));
-        for page in (0..PAGES).map(PageId) {
-            draft.raise(page, self.version(page).position);
-        }
-        let position = Position::START + LOG_BYTES;
-        let mut point = LogPoint {
-            position: position + 4096,
-            last: Lsn {
-                epoch: EPOCH,
-                position,
-            },
-            ..LogPoint::GENESIS
-        };
-        draft.vouch_for(&mut point);
-        let epoch = Epoch(EPOCH.0 + Epoch::TIMELINE_GAP);
-        let map = draft.branch(point, epoch, self.config.identity, &[]);
-        let installing = map.expect("the draft is whole").install(self.config);
-        installing.finish(self).expect("the disk has room");
+        thin::install(self.config, self.body_pages, self).expect("the disk has room");
     }
 
     pub fn lose(&self, page: PageId, leftover: &Arc<Buffer>) {
