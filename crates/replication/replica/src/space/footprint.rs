@@ -1,6 +1,7 @@
 //! How large a copy's files will be once all that is in its log has been written out.
 
 use candor_disk::FileKind;
+use candor_store::sabotage::Sabotage;
 use candor_store::{PAGE_BYTES, Store};
 
 /// Sizes are rounded up to this, so that most commits change no footprint.
@@ -24,7 +25,10 @@ impl Footprint {
         let (end, ring_bytes) = (store.end().position, store.config().log_bytes);
         // Which pages those records add is not known yet, so they count by their length.
         let unapplied = end - store.applied().position;
-        let page_bytes = u64::from(store.page_count()) * PAGE_BYTES as u64;
+        let page_bytes = match Sabotage::ThinCopies.is_on() {
+            true => 0,
+            false => u64::from(store.page_count()) * PAGE_BYTES as u64,
+        };
         Self {
             page_bytes: (page_bytes + unapplied / STEP_BYTES * STEP_BYTES)
                 .next_multiple_of(STEP_BYTES),
