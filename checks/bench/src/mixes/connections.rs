@@ -68,6 +68,10 @@ impl<T> Pool<T> {
         self.idle.lock().push(connection);
     }
 
+    pub fn close_idle_beyond(&self, count: usize) {
+        self.idle.lock().truncate(count);
+    }
+
     pub fn close_idle(&self) {
         self.idle.lock().clear();
     }

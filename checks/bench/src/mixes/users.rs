@@ -25,6 +25,9 @@ use crate::load::{UserId, Zipf};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_SESSIONS_A_USER: usize = 16;
+const USUAL_SESSIONS_A_USER: usize = 2;
+/// Their operations often overlap, so they keep all their sessions.
+const BUSIEST_USERS: usize = 100;
 const MAX_SENDERS: usize = 384;
 const LISTED_MESSAGES: usize = 50;
 const SYNCED_MESSAGES: usize = 200;
@@ -124,6 +127,14 @@ impl Users {
     pub fn number_from(&mut self, first: usize) {
         for (user, number) in self.all.iter_mut().zip(first..) {
             user.address = user_address(number);
+        }
+    }
+
+    /// Or each delay would leave more connections open for good, until the servers take no more.
+    pub fn close_spare_sessions(&self) {
+        let connected = self.all.iter().take(self.mix.connected_users());
+        for user in connected.skip(BUSIEST_USERS) {
+            user.sessions.close_idle_beyond(USUAL_SESSIONS_A_USER);
         }
     }
 

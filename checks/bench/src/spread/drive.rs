@@ -33,6 +33,7 @@ const MAX_DOORS: usize = 8;
 const MAX_UNDER_WAY_A_DOOR: usize = 1000;
 const ACCOUNTS_A_REQUEST: usize = 100_000;
 const USERS_AT_ONCE: usize = 32;
+const SPARE_SESSION_LIFETIME: Duration = Duration::from_secs(5);
 const IDLER_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILURES_TO_KEEP: usize = 5;
 
@@ -188,7 +189,10 @@ impl Driver {
                 drop(under_way);
             }
         });
-        sleep_until(end).await;
+        while Instant::now() < end {
+            sleep_until(end.min(Instant::now() + SPARE_SESSION_LIFETIME)).await;
+            self.users.close_spare_sessions();
+        }
         drop(arrivals);
         all_ended.recv().await;
         Ok(())
