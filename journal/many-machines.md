@@ -9,3 +9,5 @@ The only runs on separate machines had three servers, where every client's node 
    leave healthy servers alone? How much of the wait is the machines' own?
 2. Sixteen, then 48, each at its full share: do the cost of an operation and the p99 stay level as links multiply and batches
    thin out? Do a cold start, the import and a lost rack keep their times under load? The first size that fails ends the series.
+3. Sixteen again, with 8 cores each. The first try ran out of open files, and its machines' own round trips had a tail of over 50 ms.
+   Does that floor fall with spare cores, and does the fleet then hold through a lost rack?

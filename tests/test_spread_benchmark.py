@@ -1,18 +1,21 @@
 """The steps of `candor-bench spread`, with all its machines on this one."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, address, candor
 from harness.etcd import Etcd
-from harness.system import claim_ports
+from harness.system import claim_ports, wait_until
 
 BENCH = Path(__file__).parents[1] / "target/release/candor-bench"
+SABOTAGED = os.environ.get("CANDOR_SABOTAGED") or Path(__file__).parents[1] / "target/sabotaged/release/candor"
 USERS = 10
 IDLERS = 15
 
@@ -80,3 +83,13 @@ class Spread(ClusterCase):
         driver.communicate(timeout=300)
         self.assertEqual(driver.returncode, 1)
         self.assertRegex(self.step("report", self.folder / "0.json", code=1), f"share 0: .*{address(USERS - 1)}")
+
+    def test_thin_copies_claim_200_gb_pass_the_scrubber_and_serve_mail(self):
+        self.enterContext(mock.patch.dict(os.environ, CANDOR_SABOTAGE="thin-copies,no-uid-skip"))
+        self.enterContext(mock.patch("harness.cluster.CANDOR", os.path.abspath(SABOTAGED)))
+        node = self.start(databases=1).nodes[0]
+        driver = self.drive(self.cluster.dir / "cluster.json", 0, int(time.time()) + 10)
+        self.assertEqual(driver.wait(timeout=300), 0)
+        wait_until(lambda: node.count("scrubbed_to") > 5000, "the scrubber to pass the mail", seconds=180)
+        self.assertEqual(node.count("pages"), 200 * 10**9 // node.status()["page_bytes"])
+        self.assertEqual(node.count("pages_detected"), 0)

@@ -133,7 +133,7 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 20] = [
+        pub const NAMES: [(&str, Self); 21] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("no-archive-check", Self::NoArchiveCheck),
@@ -147,6 +147,7 @@ mod switches {
             ("run-late-changes", Self::RunLateChanges),
             ("no-page-check", Self::NoPageCheck),
             ("thin-copies", Self::ThinCopies),
+            ("no-uid-skip", Self::NoUidSkip),
             ("no-rotten-base", Self::NoRottenBase),
             ("recycle-last-source", Self::RecycleLastSource),
             ("no-precaution", Self::NoPrecaution),
