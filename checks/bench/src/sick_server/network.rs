@@ -61,7 +61,7 @@ impl Host {
         let process = holder.id().context("no process id")?;
         let device = Iface::without_packet_info(&format!("delay{number}"), Mode::Tun)
             .context("cannot make a TUN device")?;
-        let (net, table) = (format!("10.77.{number}"), 1000 + u32::from(number));
+        let (net, table) = (format!("10.213.{number}"), 1000 + u32::from(number));
         let script = format!(
             "cd /proc/sys/net/ipv4
              echo 1 > ip_forward; echo 1 > tcp_tw_reuse
@@ -78,7 +78,7 @@ impl Host {
         let status = Command::new("sh").args(["-ec", &script]).status().await?;
         ensure!(status.success(), "cannot set up the network");
         Ok(Self {
-            address: Ipv4Addr::new(10, 77, number, 2),
+            address: Ipv4Addr::new(10, 213, number, 2),
             conditions: delay_packets(device, one_way, getrandom::u64()?),
             holder,
         })

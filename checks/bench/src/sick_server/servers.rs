@@ -133,7 +133,7 @@ async fn init(
     let output = Command::new(program)
         .arg("init")
         .args(hosts.iter().map(|it| it.address.to_string()))
-        .args(["--etcd", etcd, "--lmtp-networks", "10.77.0.0/16"])
+        .args(["--etcd", etcd, "--lmtp-networks", "10.213.0.0/16"])
         .args(["--databases", &databases.to_string()])
         .args(newer_options.iter().filter(|&it| help.contains(it)))
         .args(["--out".as_ref(), dir, "--data-dir".as_ref(), dir])
