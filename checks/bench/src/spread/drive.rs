@@ -237,12 +237,17 @@ impl Driver {
     }
 
     /// Every acknowledged message must be there once and whole, and every idler must know of it.
-    async fn audit(&self, idlers: Vec<Idler>) {
-        let read_back = async |user| match self.users.audit_deliveries(user).await {
-            Ok(()) => {
-                self.outcome.lock().messages_read_back += u64::from(self.users.message_count(user));
+    async fn audit(self: &Arc<Self>, idlers: Vec<Idler>) {
+        let read_back = async |user| {
+            let users = self.users.clone();
+            let reading = tokio::spawn(async move { users.audit_deliveries(user).await });
+            match reading.await.map_err(anyhow::Error::from).flatten() {
+                Ok(()) => {
+                    let count = self.users.message_count(user);
+                    self.outcome.lock().messages_read_back += u64::from(count);
+                }
+                Err(error) => self.fail(&error),
             }
-            Err(error) => self.fail(&error),
         };
         let users = stream::iter(0..self.users.count()).map(UserId);
         users.for_each_concurrent(USERS_AT_ONCE, read_back).await;
