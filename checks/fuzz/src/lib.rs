@@ -33,7 +33,7 @@ macro_rules! list {
 }
 
 list! {
-    lmtp lookups imap mime_scan mime_structure mime_text pack unpack
+    lmtp lookups imap mime_scan mime_structure mime_text preview pack unpack
     link host_frame calls coordinator admission replica
     keeper sasl ldap token
     sieve sieve_session pop3

@@ -76,6 +76,10 @@ impl Client {
         loop {
             let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
             self.send(line).await;
+            // What follows may be compressed. The start that sends bytes as they are covers that.
+            if is_first && (line.trim_ascii().to_ascii_uppercase()).starts_with(b"COMPRESS") {
+                return None;
+            }
             if std::mem::take(&mut is_first) && asks_for_a_line(line) {
                 if self.is_invited(tag).await? {
                     let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
@@ -172,6 +176,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "IDLE\r\nDONE\r\nIDLE\r\nNOOP\r\nUNSELECT\r\nIDLE\r\ndone",
         "FETCH 1:* (BINARY[] BINARY.PEEK[1]<2.9> BINARY.SIZE[2.1] BINARY.SIZE[])",
         "APPEND a {2+}\r\na\n (\\Seen) ~{37}\r\nContent-Transfer-Encoding: binary\n\n\0\n {1+}\r\nb",
+        "FETCH 1:* (SAVEDATE PREVIEW (LAZY))\r\nSEARCH SAVEDATESUPPORTED SAVEDON 4-Jan-2027",
         "FETCH 2 FULL\r\nFETCH 3 RFC822\r\nCHECK\r\nUNSELECT",
         "SEARCH CHARSET UTF-8 OR (TEXT hello SINCE 1-Jan-2020) NOT HEADER Cc {1}\r\nc",
         "SEARCH RETURN (MIN MAX ALL COUNT SAVE) CHARSET KOI8-R OR OR $ 1 MODSEQ \"/flags/a\" all 1",
@@ -197,5 +202,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     seeds.push(b"\x03\x09a AUTHENTICATE PLAIN\r\n*\r\n".into());
     seeds.push(b"\x03\0LOGIN a b\r\nLOGIN {10}\r\nann@x.test \"secret\"\r\nLIST a \"\"\r\n".into());
     seeds.push(b"\x01\x09a LOGIN ann@x.test secret\r\nb SELECT {5+}\r\ninbox\r\n* x\r\n".into());
+    seeds.push(
+        b"\x02\x09a LOGIN ann@x.test secret\nb COMPRESS DEFLATE\n\0\x07\0\xf8\xffc NOOP\n".into(),
+    );
     seeds
 }

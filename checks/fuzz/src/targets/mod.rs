@@ -20,6 +20,7 @@ pub mod mime_text;
 pub mod pack;
 pub mod page;
 pub mod pop3;
+pub mod preview;
 pub mod replica;
 pub mod root;
 pub mod sasl;

@@ -18,6 +18,7 @@ mod jis_x_0213;
 mod lexer;
 mod message_id;
 mod parameters;
+mod preview;
 mod rare_charsets;
 mod scanner;
 mod structure;

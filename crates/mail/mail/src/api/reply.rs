@@ -107,6 +107,11 @@ pub enum Answer {
     },
     Seen(bool),
     Uidls(Bytes),
+    /// In Unix seconds, or zero for what was saved below level 3. Ask again for the UIDs from `next` on.
+    SaveDates {
+        dates: Vec<(Uid, u64)>,
+        next: Option<Uid>,
+    },
 }
 
 /// What has become of an account that existed at some time.

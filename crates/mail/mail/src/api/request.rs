@@ -160,6 +160,8 @@ pub enum Query {
     Uidls { part: u32 },
     /// `Names`: only those that are subscribed. Or else `ManyNames`. From level 4 on.
     Subscribed,
+    /// `SaveDates`, of the first of `uids` that exist. From level 4 on.
+    SaveDates { folder: FolderId, uids: UidSet },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

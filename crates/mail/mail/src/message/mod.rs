@@ -6,5 +6,6 @@ pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod filing;
 pub(crate) mod flags;
+mod save_dates;
 pub(crate) mod stored;
 pub(crate) mod uploads;

@@ -156,6 +156,7 @@ pub(crate) fn query(
             })?;
             Answer::Matching { uids, next }
         }
+        Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
         Query::Marked { folder } => {
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, *folder)?;

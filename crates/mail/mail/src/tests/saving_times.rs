@@ -39,4 +39,20 @@ fn from_level_3_an_entry_has_the_time_at_which_it_came_into_its_folder() {
         [lone.saved("a", 1), lone.saved("a", 8192)],
         [(start + 60, 1), (start + 60, 2)]
     );
+    let (folder, mut uids, mut all) = (lone.open(ANN, "a").folder.id, set(EVERY), Vec::new());
+    while !uids.is_empty() {
+        let query = Query::SaveDates {
+            folder,
+            uids: uids.clone(),
+        };
+        let Ok(Answer::SaveDates { dates, next }) = lone.ask(ANN, query) else {
+            panic!("no dates")
+        };
+        all.extend(dates);
+        uids.remove_range(..=next.map_or(u32::MAX, |it| it.0 - 1));
+    }
+    assert!(
+        all.into_iter()
+            .eq((1..=8192).map(|it| (Uid(it), start + 60)))
+    );
 }

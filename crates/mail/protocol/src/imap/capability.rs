@@ -2,6 +2,7 @@
 
 use super::Settings;
 use super::connection::Connection;
+use super::save_dates::LEVEL_OF_SAVE_DATES;
 use crate::{Tls, Transport};
 
 #[rustfmt::skip]
@@ -10,6 +11,7 @@ const ALWAYS: &[&str] = &[
     "IMAP4rev2",
     "BINARY",
     "CHILDREN",
+    "COMPRESS=DEFLATE",
     "CONDSTORE",
     "CREATE-SPECIAL-USE",
     "ENABLE",
@@ -23,6 +25,7 @@ const ALWAYS: &[&str] = &[
     "MOVE",
     "MULTIAPPEND",
     "NAMESPACE",
+    "PREVIEW",
     "QRESYNC",
     "QUOTA",
     "QUOTA=RES-STORAGE",
@@ -38,20 +41,25 @@ const ALWAYS: &[&str] = &[
 ];
 
 /// The text of a CAPABILITY response, which is also that of the response code.
-pub fn text(settings: &Settings) -> String {
+pub fn text(settings: &Settings, level: u64) -> String {
     let mut text = String::with_capacity(512);
     text.push_str("CAPABILITY");
     for name in ALWAYS {
         text.extend([" ", name]);
     }
+    text.extend((level >= LEVEL_OF_SAVE_DATES).then_some(" SAVEDATE"));
     let limit = settings.max_message_bytes;
     text.extend([" APPENDLIMIT=", itoa::Buffer::new().format(limit)]);
     text
 }
 
 /// As [`text`], with the ways to log in that this connection has now.
-pub fn before_login(connection: &Connection<impl Transport>, takes_tokens: bool) -> String {
-    let mut text = text(&connection.settings);
+pub fn before_login(
+    connection: &Connection<impl Transport>,
+    takes_tokens: bool,
+    level: u64,
+) -> String {
+    let mut text = text(&connection.settings, level);
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");
     }

@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_mail::Refusal;
 use tokio::io::AsyncWriteExt;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::Settings;
+use super::deflate::Compressible;
 use super::input::{Input, LOOKAHEAD_BYTES, Line, Waiting};
 use super::outcome::Failure;
 use super::outflow::Reader;
@@ -60,7 +62,7 @@ pub struct Frame {
 }
 
 pub struct Connection<T> {
-    stream: T,
+    stream: Compressible<T>,
     input: Input,
     /// A literal that was announced, and of which this much has not been read.
     unread: Option<Literal>,
@@ -87,7 +89,7 @@ pub struct Connection<T> {
 impl<T: Transport> Connection<T> {
     pub fn new(stream: T, settings: Arc<Settings>) -> Self {
         Self {
-            stream,
+            stream: Compressible::new(stream),
             input: Input::default(),
             unread: None,
             excused_bytes: 0,
@@ -119,6 +121,21 @@ impl<T: Transport> Connection<T> {
         // Anyone on the path could have added commands behind STARTTLS.
         (self.input, self.unread) = (Input::default(), None);
         self.stream.start_tls().await.map_err(|_| Failure::Broken)
+    }
+
+    pub fn admit_to_compression(&self) -> Result<OwnedSemaphorePermit, Failure> {
+        if self.stream.is_compressed() {
+            return Err(Failure::No("COMPRESSIONACTIVE", "DEFLATE is on already"));
+        }
+        let permit = self.settings.compression.admit();
+        permit.ok_or(Failure::No("LIMIT", "Too many sessions compress"))
+    }
+
+    /// Sends the last words that are not compressed.
+    pub async fn compress(&mut self, permit: OwnedSemaphorePermit) -> Result<(), Failure> {
+        self.send().await?;
+        self.stream.start(self.input.take_waiting(), permit);
+        Ok(())
     }
 
     /// Reads a command. That of an APPEND stops short of the message.

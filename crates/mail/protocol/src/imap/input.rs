@@ -156,6 +156,11 @@ impl Input {
         Waiting(&self.buffer)
     }
 
+    /// All that has come behind a command that has been taken.
+    pub fn take_waiting(&mut self) -> Bytes {
+        std::mem::take(&mut self.buffer).freeze()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.buffer.is_empty()
     }

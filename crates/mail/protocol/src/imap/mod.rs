@@ -10,6 +10,7 @@ mod commands;
 mod connection;
 mod content;
 mod decoded;
+mod deflate;
 mod enabled;
 mod grants;
 mod header;
@@ -25,6 +26,7 @@ mod read_ahead;
 mod recent;
 mod recording;
 mod rows;
+mod save_dates;
 mod search_budget;
 mod selection;
 mod session;
@@ -42,6 +44,7 @@ use std::time::Duration;
 use crate::intake::Budget;
 use crate::{Login, Push, Transport};
 use connection::Connection;
+pub use deflate::CompressionLimit;
 pub use grants::Grants;
 pub use outflow::Outflow;
 pub use search_budget::SearchBudget;
@@ -70,6 +73,7 @@ pub struct Settings {
     pub searches: SearchBudget,
     pub summaries: Builders,
     pub outflow: Outflow,
+    pub compression: CompressionLimit,
     pub grants: Grants,
     pub shedding: Shedding,
 }
@@ -86,6 +90,7 @@ impl Default for Settings {
             searches: SearchBudget::default(),
             summaries: Builders::default(),
             outflow: Outflow::default(),
+            compression: CompressionLimit::default(),
             grants: Grants::default(),
             shedding: Shedding::default(),
         }

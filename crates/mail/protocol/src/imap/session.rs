@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use candor_events::timings;
 use candor_mail::MAX_BATCH_BYTES;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::commands::{
@@ -39,6 +40,8 @@ pub struct Session<T, S, L> {
     is_first_command: bool,
     /// The handshake follows the tagged OK.
     is_starting_tls: bool,
+    /// So does compression.
+    compression_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
@@ -63,6 +66,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             has_logged_out: false,
             is_first_command: true,
             is_starting_tls: false,
+            compression_permit: None,
         }
     }
 
@@ -107,6 +111,9 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             if std::mem::take(&mut self.is_starting_tls) {
                 Box::pin(self.connection.start_tls()).await?;
             }
+            if let Some(permit) = self.compression_permit.take() {
+                Box::pin(self.connection.compress(permit)).await?;
+            }
             if self.selected.as_ref().is_some_and(View::is_folder_gone) {
                 return Err(Failure::FOLDER_GONE);
             }
@@ -125,9 +132,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
     }
 
     fn put_capabilities(&mut self) {
+        let level = self.service.level();
         let text = match self.user {
-            None => capability::before_login(&self.connection, self.login.takes_tokens()),
-            Some(_) => capability::text(&self.connection.settings),
+            None => capability::before_login(&self.connection, self.login.takes_tokens(), level),
+            Some(_) => capability::text(&self.connection.settings, level),
         };
         self.connection.out.put(text);
     }
@@ -303,6 +311,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             (Command::List(command), Some(user)) => {
                 Box::pin(list::list(connection, user, selected.as_mut(), command)).await
             }
+            (Command::Compress, _) => {
+                self.compression_permit = Some(connection.admit_to_compression()?);
+                Ok(Done::Plainly)
+            }
             (Command::Namespace, _) => folders::namespace(out),
             (Command::Folder(command), Some(user)) => {
                 Box::pin(folders::change(connection, user, selected, command)).await
@@ -356,7 +368,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 let (client, outflow) = (self.login.describe_client(), settings.outflow.clone());
                 let (user, done) = (
                     User::new(service, account, incarnation, client, outflow),
-                    capability::text(settings),
+                    capability::text(settings, self.service.level()),
                 );
                 self.connection.out.own_namespace = user.own_namespace().await?;
                 self.user = Some(user);
@@ -375,7 +387,7 @@ fn changes_mail(command: &Command, has_selected: bool) -> Option<bool> {
     use Command::*;
     match command {
         Capability | Logout | StartTls | Id(_) | Login(_) | Namespace | Enable(_) | Idle
-        | Unselect => None,
+        | Unselect | Compress => None,
         Quota(_) | List(_) | Select(_) | Status(..) => Some(false),
         Folder(_) | Append(_) => Some(true),
         Noop | Check | Fetch(_) | Search(_) => has_selected.then_some(false),

@@ -5,6 +5,7 @@ mod binary;
 mod changes;
 mod costs;
 mod crossings;
+mod extensions;
 mod failures;
 mod fetch;
 mod folders;

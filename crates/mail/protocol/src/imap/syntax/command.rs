@@ -16,6 +16,7 @@ pub enum Command {
     Noop,
     Logout,
     StartTls,
+    Compress,
     /// With the client for whom the peer says that it speaks, and its app.
     Id((Option<std::net::IpAddr>, Option<Box<str>>)),
     Login(Credentials),
@@ -125,6 +126,8 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
         b"NOOP" => Command::Noop,
         b"LOGOUT" => Command::Logout,
         b"STARTTLS" => Command::StartTls,
+        b"COMPRESS" if cursor.eat_text(" DEFLATE") => Command::Compress,
+        b"COMPRESS" => return Err(Malformed("The only compression is DEFLATE")),
         b"IDLE" => Command::Idle,
         b"CHECK" => Command::Check,
         b"ENABLE" => Command::Enable(resync::extensions(cursor)?),

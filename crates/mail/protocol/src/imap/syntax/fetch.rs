@@ -24,6 +24,7 @@ pub enum Attribute {
     Flags,
     ModSeq,
     InternalDate,
+    SaveDate,
     Size,
     Envelope,
     Body,
@@ -46,6 +47,7 @@ pub enum Label {
     Fixed(&'static str),
     Binary,
     BinarySize,
+    Preview,
 }
 
 impl Label {
@@ -133,6 +135,14 @@ impl Fetch {
             b"BINARY" => excerpt(cursor, Label::Binary, true)?,
             b"BINARY.PEEK" => excerpt(cursor, Label::Binary, false)?,
             b"BINARY.SIZE" => excerpt(cursor, Label::BinarySize, false)?,
+            b"PREVIEW" => {
+                // It allows NIL for a preview that is not at hand, but each is made at once.
+                cursor.eat_text(" (LAZY)");
+                Excerpt {
+                    label: Label::Preview,
+                    ..fixed("", SectionText::Whole, false)
+                }
+            }
             word => return attribute(word).map(|attribute| self.add(&[attribute])),
         };
         if self.excerpts.len() == MAX_EXCERPTS {
@@ -156,6 +166,7 @@ fn attribute(word: &[u8]) -> Parsed<Attribute> {
         b"FLAGS" => Attribute::Flags,
         b"MODSEQ" => Attribute::ModSeq,
         b"INTERNALDATE" => Attribute::InternalDate,
+        b"SAVEDATE" => Attribute::SaveDate,
         b"RFC822.SIZE" => Attribute::Size,
         b"ENVELOPE" => Attribute::Envelope,
         b"BODY" => Attribute::Body,

@@ -35,6 +35,8 @@ pub enum Key {
     Smaller(u64),
     Arrived(Relation, Day),
     Sent(Relation, Day),
+    Saved(Relation, Day),
+    HasSaveDate,
     /// At this MODSEQ or later.
     Changed(ModSeq),
     /// An index into [`Criteria::strings`].
@@ -231,6 +233,9 @@ impl KeyParser {
             b"SENTBEFORE" => Key::Sent(Relation::Before, date::day(cursor)?),
             b"SENTON" => Key::Sent(Relation::On, date::day(cursor)?),
             b"SENTSINCE" => Key::Sent(Relation::Since, date::day(cursor)?),
+            b"SAVEDBEFORE" => Key::Saved(Relation::Before, date::day(cursor)?),
+            b"SAVEDON" => Key::Saved(Relation::On, date::day(cursor)?),
+            b"SAVEDSINCE" => Key::Saved(Relation::Since, date::day(cursor)?),
             b"BODY" => self.contains(cursor, Place::Body)?,
             b"TEXT" => self.contains(cursor, Place::Anywhere)?,
             b"SUBJECT" => self.contains(cursor, Place::Envelope(EnvelopeField::Subject))?,
@@ -294,6 +299,7 @@ fn bare_key(word: &[u8]) -> Option<Key> {
     };
     match word {
         b"ALL" => Some(Key::All),
+        b"SAVEDATESUPPORTED" => Some(Key::HasSaveDate),
         b"RECENT" => Some(Key::Recent),
         b"OLD" => Some(Key::Recent.negated()),
         b"NEW" => Some(Key::And(vec![

@@ -24,6 +24,7 @@ const FIELDS_PER_CHARGE: usize = 64;
 
 pub fn needs_structure(excerpt: &Excerpt) -> bool {
     excerpt.label.is_binary()
+        || excerpt.label == Label::Preview
         || !excerpt.section.path.is_empty()
         || excerpt.section.text != SectionText::Whole
 }
@@ -46,6 +47,7 @@ pub fn likely_reach(excerpt: &Excerpt) -> u64 {
             0
         }
         _ if !excerpt.section.path.is_empty() => LIKELY_PART_REACH,
+        _ if excerpt.label == Label::Preview => LIKELY_PART_REACH,
         SectionText::Whole => partial_end(0),
         SectionText::Text => partial_end(LIKELY_HEADER_BYTES),
         _ => LIKELY_HEADER_BYTES,
@@ -82,6 +84,11 @@ pub async fn put(
         ))
         .await;
     }
+    if let Some(structure) = structure.filter(|_| excerpt.label == Label::Preview) {
+        let preview = Box::pin(preview(content, structure)).await?;
+        connection.out.string(preview);
+        return Ok(());
+    }
     let place = locate(excerpt, structure, size);
     if let SectionText::Fields { names, negated } = &excerpt.section.text {
         let fields = || ChosenFields::new(place.clone(), names, *negated);
@@ -104,6 +111,21 @@ pub async fn put(
         content.besides_bytes = connection.held_bytes();
     }
     Ok(())
+}
+
+async fn preview(
+    content: &mut Content<'_, impl MailService>,
+    structure: &Structure,
+) -> Result<String, Failure> {
+    let Some(part) = structure.root.previewed_part() else {
+        return Ok(String::new());
+    };
+    let (mut unread, mut source) = (part.preview_source(), Vec::new());
+    while let Some(bytes) = content.next(&mut unread, PIECE_BYTES).await? {
+        source.extend_from_slice(&bytes);
+    }
+    pace::spend(source.len()).await;
+    Ok(part.preview(&source))
 }
 
 /// A section whose bytes are at hand.
@@ -228,6 +250,7 @@ impl<'a> ChosenFields<'a> {
 pub fn put_label(out: &mut Output, excerpt: &Excerpt) {
     match excerpt.label {
         Label::Fixed(label) => out.put(label),
+        Label::Preview => out.put("PREVIEW"),
         Label::Body => put_section(out.put("BODY["), &excerpt.section).put("]"),
         Label::Binary => put_section(out.put("BINARY["), &excerpt.section).put("]"),
         Label::BinarySize => put_section(out.put("BINARY.SIZE["), &excerpt.section).put("]"),

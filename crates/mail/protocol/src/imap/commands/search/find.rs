@@ -10,6 +10,7 @@ use super::verdict::{Facts, Stars, Text};
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
+use crate::imap::save_dates::SaveDates;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::summaries;
@@ -78,6 +79,7 @@ pub async fn find(
     let first = depths.next();
     let (mut found, mut rows) = start(selection, criteria, strings, first, pace).await?;
     let mut depth = first.unwrap_or(Depth::Row);
+    let needs_dates = key.any_leaf(&|leaf| matches!(leaf, Key::Saved(..) | Key::HasSaveDate));
     let stars = Stars::of(selection.view);
     loop {
         let mut undecided = UidSet::new();
@@ -85,7 +87,14 @@ pub async fn find(
         if depth > Depth::Row || all_changed_since(key) == ModSeq::default() {
             rows = rows.in_batches_of(BATCH_MESSAGES);
         }
-        while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
+        while let Some(mut messages) = pace.wait_for(rows.next(selection)).await? {
+            let dates = match needs_dates {
+                true => {
+                    pace.wait_for(SaveDates::read(selection, &mut messages))
+                        .await?
+                }
+                false => SaveDates::default(),
+            };
             for mut message in messages {
                 pace.check_client(selection.connection).await?;
                 let text = match read(selection, &mut message, depth, strings, pace).await {
@@ -94,6 +103,7 @@ pub async fn find(
                 };
                 let facts = Facts {
                     message: &message,
+                    saved: dates.of(message.uid),
                     sequence_number: selection.view.sequence_number(message.uid),
                     view: selection.view,
                     stars,

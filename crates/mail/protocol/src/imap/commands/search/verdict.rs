@@ -1,6 +1,6 @@
 //! Whether one message matches a search.
 
-use candor_mail::Message;
+use candor_mail::{InternalDate, Message};
 use candor_mime::Structure;
 
 use super::envelope::sent;
@@ -41,6 +41,7 @@ impl Text {
 
 pub struct Facts<'a> {
     pub message: &'a Message,
+    pub saved: Option<InternalDate>,
     pub sequence_number: u32,
     pub view: &'a View,
     pub stars: Stars,
@@ -73,6 +74,10 @@ impl Facts<'_> {
             Key::Sent(relation, day) => {
                 (self.text?.sent).is_some_and(|sent| relation.holds(sent, *day))
             }
+            Key::Saved(relation, day) => {
+                relation.holds(Day::of(self.saved.unwrap_or(message.date)), *day)
+            }
+            Key::HasSaveDate => self.saved.is_some(),
             Key::Contains(index) => self.text?.has_string[*index]?,
             Key::Changed(modseq) => message.modseq >= *modseq,
             Key::Not(key) => !self.verdict(key)?,
