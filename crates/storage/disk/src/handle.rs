@@ -117,6 +117,19 @@ impl Handle {
         rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(from)).ok()
     }
 
+    /// Whether these bytes lie within the file, and have no data on the device.
+    pub fn is_hole(&self, bytes: Range<u64>) -> bool {
+        match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(bytes.start)) {
+            Err(Errno::NXIO) => self.length().is_ok_and(|it| it >= bytes.end),
+            next_data => next_data.is_ok_and(|it| it >= bytes.end),
+        }
+    }
+
+    /// Sends the device whatever of these bytes only the page cache has.
+    pub fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        Ok((self.evictor.get()).map_or(Ok(()), |it| it.evict(&self.file, bytes))?)
+    }
+
     pub fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE;
         Ok(retry_on_intr(|| {

@@ -23,26 +23,30 @@ pub(crate) fn is_sparse(file: FileId, buffer: &Buffer) -> bool {
         && rest.iter().all(|&byte| byte == 0)
 }
 
-/// A crash in between leaves a torn buffer, as in any write.
+/// The zeros reach the device before their blocks are given up, since a file system erases none.
 pub(crate) fn write(
     handle: &Handle,
     file: FileId,
     mut offset: u64,
     from: &[Arc<Buffer>],
 ) -> io::Result<()> {
+    let mut holes = Vec::new();
     for run in from.chunk_by(|a, b| !is_sparse(file, a) && !is_sparse(file, b)) {
         let end = offset + run.iter().map(|it| it.len() as u64).sum::<u64>();
-        let hole = offset + BLOCK_BYTES as u64..end;
-        if !is_sparse(file, &run[0]) {
-            handle.write(offset, run)?;
-        } else if end <= handle.length()? && handle.punch_hole(hole.clone()).is_ok() {
+        let hole = is_sparse(file, &run[0]).then_some(offset + BLOCK_BYTES as u64..end);
+        // A full disk has no blocks to fill a hole with.
+        if hole.clone().is_some_and(|it| handle.is_hole(it)) {
             handle.write(offset, &[Arc::new(Buffer::padded(&run[0][..BLOCK_BYTES]))])?;
         } else {
-            // Only a write makes the file longer. Some file systems have no holes.
             handle.write(offset, run)?;
-            _ = handle.punch_hole(hole);
         }
+        holes.extend(hole);
         offset = end;
+    }
+    for hole in holes {
+        handle.write_back(hole.clone())?;
+        // Some file systems have no holes.
+        _ = handle.punch_hole(hole);
     }
     Ok(())
 }
