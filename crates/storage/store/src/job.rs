@@ -94,9 +94,14 @@ impl<'a> View<'a> {
         wanted.retain(|&page| {
             self.newer(page).is_none()
                 && self.pager.damage(page).is_none()
-                && self.hold(page) == Ok(false)
+                && !self.is_in_memory(page)
         });
         self.wanted = wanted;
+    }
+
+    /// A job that can hold no more must still get its pages, or it would run again for ever.
+    fn is_in_memory(&mut self, page: PageId) -> bool {
+        (self.hold(page)).unwrap_or_else(|_| self.pager.current(page, None).is_some())
     }
 }
 

@@ -53,6 +53,10 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
         }
     }
 
+    pub fn inner(&self) -> &Pages {
+        self.pages
+    }
+
     pub fn charge(&mut self, work: usize) {
         self.work += work;
     }

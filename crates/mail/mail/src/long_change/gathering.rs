@@ -4,6 +4,7 @@
 use candor_store::{Interrupt, ReadPages};
 use candor_tree::{Finder, Tree};
 
+use crate::job::meter::Meter;
 use crate::job::misses::Misses;
 use crate::job::{Result, Stop, Stride};
 use crate::message::copies;
@@ -34,11 +35,14 @@ pub(crate) fn after_miss<T>(
         return;
     }
     // The step has left its pages half changed, so no error means anything here.
-    let (mut pages, mut from) = (Misses::new(pages), 0);
+    let (mut misses, mut from) = (Misses::new(pages), 0);
+    // The job holds the pages that are found too, and needs room for the step's own.
+    let mut pages = Meter::new(&mut misses);
     let [mut chunks, mut entries, mut stored] = [tree; 3].map(Finder::new);
     let mut last_chunk = None;
     for _ in 0..Stride::USUAL.records() / 2 {
-        let Some(uid) = next_from(from).filter(|_| pages.count() < MAX_GATHERED_PAGES) else {
+        let has_room = pages.inner().count() < MAX_GATHERED_PAGES && !pages.is_spent();
+        let Some(uid) = next_from(from).filter(|_| has_room) else {
             break;
         };
         let chunk = FlagChunk::number_of(Uid(uid));
@@ -57,5 +61,5 @@ pub(crate) fn after_miss<T>(
             _ = stored.get(&mut pages, &keys::stored(id, Part::Record), |_| ());
         }
     }
-    pages.prefetch_missed();
+    misses.prefetch_missed();
 }

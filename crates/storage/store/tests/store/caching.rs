@@ -38,3 +38,22 @@ fn a_flood_of_long_bodies_does_not_push_out_the_short_ones() {
     assert!((0..50).all(|page| is_in_memory(&mut node, page)));
     assert!(!is_in_memory(&mut node, 2000));
 }
+
+#[test]
+fn a_job_gets_the_page_that_it_missed_though_it_then_reads_all_that_it_may() {
+    let mut node = Node::leader();
+    node.fill(0, 7);
+    node.save();
+    node.restart();
+    let mut attempts = 0;
+    let first_byte = node.query(|pages| {
+        attempts += 1;
+        assert!(attempts <= 2, "the page was not loaded");
+        let first_byte = pages.read(PageId(0)).map(|it| it[0]);
+        for page in (1000..).take(candor_store::MAX_JOB_PAGES) {
+            _ = pages.read(PageId(page));
+        }
+        first_byte
+    });
+    assert_eq!((first_byte, attempts), (Ok(7), 2));
+}
