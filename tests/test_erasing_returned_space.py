@@ -51,4 +51,4 @@ class OnTheDevice(ClusterCase):
             cluster.checkpoint()
             return pages.stat().st_blocks * 512 < held_bytes - 8 * MIB and not noisy_blocks(image, extents)
 
-        wait_until(is_erased, lambda: f"zeros in {noisy_blocks(image, extents)} more blocks", 90)
+        wait_until(is_erased, lambda: f"zeros in {noisy_blocks(image, extents)} more blocks", 90, pause=0.5)

@@ -82,6 +82,7 @@ fn erase(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
         graveyard::bury(pages, Some(Tree::at(root)), FolderId(0), Epoch(0))?;
     }
     crate::outbox::schedule::remove_all_of(pages, address)?;
+    crate::tails::worklist::remove(pages, address)?;
     records::delete(pages, graveyard::TREE, &graveyard::former_key(address))?;
     directory::delete(pages, address)
 }

@@ -56,6 +56,14 @@ pub(crate) fn note_unknown(
     }
 }
 
+/// For an account that is now another database's. No step is taken for such a one.
+pub(crate) fn remove(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    for list in [Worklist::Soon, Worklist::Later] {
+        TREE.delete(pages, &list.key(address))?;
+    }
+    Ok(())
+}
+
 impl Worklist {
     pub fn key(self, address: &Address) -> Vec<u8> {
         [&[self as u8], address.as_str().as_bytes()].concat()

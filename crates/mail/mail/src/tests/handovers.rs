@@ -389,3 +389,18 @@ fn an_address_that_is_added_again_at_its_target_stays_below_a_later_restore_of_i
         assert!(shown.is_sorted_by(|a, b| a < b), "{shown:?}");
     }
 }
+
+#[test]
+fn an_account_that_leaves_a_database_leaves_its_lists_for_packing() {
+    let (mut inbox, mut target) = (super::tails::Inbox::at(4), Lone::receiving());
+    inbox.deliver(16, 2100..14_000);
+    inbox.expunge([3]);
+    inbox.lone.copy_ann_to(&mut target);
+    assert!(!target.shared_kinds().is_empty());
+    let discard = Import::Discard {
+        addresses: vec![address(ANN)],
+        only_partial: false,
+    };
+    target.must(BOB, import(discard));
+    assert_eq!(target.shared_kinds(), BTreeSet::new());
+}
