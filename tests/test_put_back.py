@@ -24,14 +24,15 @@ class SetAsideCase(Moves, ClusterCase):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
 
-    def lose_and_force(self, work):
+    def lose_and_force(self, work, lets_it_settle=True):
         """Two disks go back to before `work`, and are forced on. Returns the third, set aside."""
         self.cluster.wait_healthy()
         witness, *others = self.active(), *self.passives()
         self.cluster.checkpoint()
         before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in others}
         work()
-        self.cluster.wait_healthy()
+        if lets_it_settle:
+            self.cluster.wait_healthy()
         for node in self.cluster.nodes:
             node.kill()
         for node in others:

@@ -3,8 +3,10 @@
 //! Nobody has seen a long change that is under way, so the folders that it holds count as they were
 //! just before it began, with the mail that has come since: journal/bugs/restore-amid-a-long-change.md.
 
-use candor_archive::{ArchiveError, Snapshot, UnixMs};
+use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
+use candor_disk::DatabaseId;
 use candor_mail::{Address, FolderId, LongChange, Offline, Uid, Unanswered};
+use candor_store::Identity;
 
 use super::reader::Inventory;
 use crate::ApiError;
@@ -43,16 +45,13 @@ impl Archived {
         }
     }
 
-    /// Sets `amid`. No record has the millisecond at which a long change began, so that is searched for.
-    pub(super) async fn find_start_of_long_change<F>(
+    /// Sets `amid`. Nothing tells where a long change began, so its millisecond is searched for, and then its record.
+    pub(super) async fn find_start_of_long_change(
         &mut self,
         user: &Address,
         at: UnixMs,
-        snapshot_at: impl Fn(UnixMs) -> F,
-    ) -> Result<(), ApiError>
-    where
-        F: Future<Output = Result<Snapshot, ArchiveError>>,
-    {
+        (history, database, identity): (&History, DatabaseId, Identity),
+    ) -> Result<(), ApiError> {
         let Some(change) = self.read(|pages| pages.long_change(user)).await? else {
             return Ok(());
         };
@@ -60,7 +59,7 @@ impl Archived {
         while during_ms - before_ms > 1 {
             let tried_ms = during_ms - step_ms.min((during_ms - before_ms) / 2);
             step_ms = step_ms.saturating_mul(4);
-            let found = match snapshot_at(UnixMs(tried_ms)).await {
+            let found = match history.snapshot(database, identity, UnixMs(tried_ms)).await {
                 Err(ArchiveError::NoRestorePoint { .. }) => None,
                 snapshot => Self::new(snapshot?).read(|it| it.long_change(user)).await?,
             };
@@ -69,13 +68,30 @@ impl Archived {
                 false => before_ms = tried_ms,
             }
         }
-        let before = snapshot_at(UnixMs(before_ms)).await.map_err(|error| {
+        let before = history.stepwise_snapshot(database, identity, UnixMs(before_ms));
+        let before = before.await.map_err(|error| {
             ApiError::Archive(format!(
                 "the account was amid a long change then, and its start can't be read: {error}"
             ))
         })?;
-        self.amid = Some((change, Box::new(Self::new(before))));
+        let (mut last_without, mut first_with) = (0, before.steps() + 1);
+        let mut before = Box::new(Self::new(before));
+        while first_with - last_without > 1 {
+            let tried = usize::midpoint(last_without, first_with);
+            before.go_to_step(tried);
+            match before.read(|it| it.long_change(user)).await?.as_ref() == Some(&change) {
+                true => first_with = tried,
+                false => last_without = tried,
+            }
+        }
+        before.go_to_step(last_without);
+        self.amid = Some((change, before));
         Ok(())
+    }
+
+    fn go_to_step(&mut self, step: usize) {
+        self.snapshot.go_to_step(step);
+        self.pages = Offline::new(self.snapshot.timeline());
     }
 }
 

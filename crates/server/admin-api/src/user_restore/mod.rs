@@ -117,8 +117,8 @@ async fn restore(
         return Err(ApiError::Archive(why.to_owned()));
     }
     let mut archived = Archived::new(snapshot);
-    let snapshot_at = |at| history.snapshot(database, host.identity(database), at);
-    (archived.find_start_of_long_change(&user, at, snapshot_at)).await?;
+    let source = (history, database, host.identity(database));
+    (archived.find_start_of_long_change(&user, at, source)).await?;
     let mut then = Reader::Then(&mut archived, &user);
     let (account, was) = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(account, was)) => (account, was),

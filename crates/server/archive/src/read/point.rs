@@ -26,7 +26,7 @@ pub(super) struct Point {
     pub set: SetName,
     /// All from the set's start on.
     segments: Vec<SegmentName>,
-    at: UnixMs,
+    pub at: UnixMs,
     pinned_end: Option<End>,
     /// The page sets prove that the log was uploaded this far.
     uploaded: Position,

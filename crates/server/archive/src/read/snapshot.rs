@@ -1,9 +1,9 @@
 //! A database as it was at some time, a few pages at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, Lsn, PageId, VerifiedPage};
+use candor_store::{Epoch, Identity, Lsn, PageId, Position, VerifiedPage};
 
 use super::find::Logs;
 use super::point::Point;
@@ -16,7 +16,11 @@ pub struct Snapshot {
     manifest: Manifest,
     /// The versions that the log has given to pages since the set began.
     changed: BTreeMap<PageId, Lsn>,
+    end: Position,
     has_later_changes: bool,
+    /// The changes that were saved in the next millisecond, if those were asked for.
+    steps: Vec<(Lsn, BTreeSet<PageId>)>,
+    steps_taken: usize,
 }
 
 impl History {
@@ -28,8 +32,22 @@ impl History {
         at: UnixMs,
     ) -> Result<Snapshot> {
         self.refuse_other_files().await?;
-        let snapshot = (self.with_point(database, identity, at, Snapshot::open)).await?;
+        let snapshot =
+            (self.with_point(database, identity, at, async |it| Snapshot::open(&it).await)).await?;
         // Its pages may need log that is newer than those.
+        self.0.caches.expire_listings();
+        Ok(snapshot)
+    }
+
+    /// One that can go through the next millisecond, a change at a time: see [`Snapshot::go_to_step`].
+    pub async fn stepwise_snapshot(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        at: UnixMs,
+    ) -> Result<Snapshot> {
+        self.refuse_other_files().await?;
+        let snapshot = (self.with_point(database, identity, at, Snapshot::open_stepwise)).await?;
         self.0.caches.expire_listings();
         Ok(snapshot)
     }
@@ -55,7 +73,7 @@ impl History {
 }
 
 impl Snapshot {
-    async fn open(point: Point) -> Result<Self> {
+    async fn open(point: &Point) -> Result<Self> {
         let manifest = point.timeline.manifest(point.set).await?;
         let lacking = manifest.lacking.iter();
         let mut changed = BTreeMap::from_iter(lacking.map(|(&it, &at)| (it, manifest.version(at))));
@@ -66,11 +84,36 @@ impl Snapshot {
         let reached = replay.await?;
         reached.refuse_if_short(point.timeline.database)?;
         Ok(Self {
-            timeline: point.timeline,
+            timeline: point.timeline.clone(),
             manifest,
             changed,
             has_later_changes: reached.has_later_changes,
+            end: reached.point.position,
+            steps: Vec::new(),
+            steps_taken: 0,
         })
+    }
+
+    async fn open_stepwise(mut point: Point) -> Result<Self> {
+        let mut this = Self::open(&point).await?;
+        point.at = UnixMs(point.at.0.saturating_add(1));
+        let replay = point.replay(&this.manifest, |record| {
+            if record.position() >= this.end {
+                this.steps.push((record.lsn(), record.pages().collect()));
+            }
+            Ok(())
+        });
+        replay.await?.refuse_if_short(point.timeline.database)?;
+        Ok(this)
+    }
+
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// From now on it includes that many of the next millisecond's changes.
+    pub fn go_to_step(&mut self, step: usize) {
+        self.steps_taken = step.min(self.steps.len());
     }
 
     pub fn timeline(&self) -> Epoch {
@@ -86,7 +129,9 @@ impl Snapshot {
     pub async fn read(&self, pages: &[PageId]) -> Result<BTreeMap<PageId, Option<VerifiedPage>>> {
         let (timeline, manifest, mut wanted) = (&self.timeline, &self.manifest, Vec::new());
         for &page in pages {
-            let version = match self.changed.get(&page) {
+            let mut taken = self.steps[..self.steps_taken].iter();
+            let stepped = taken.rfind(|it| it.1.contains(&page)).map(|it| &it.0);
+            let version = match stepped.or(self.changed.get(&page)) {
                 Some(&version) => Some(version),
                 None => {
                     let index = timeline

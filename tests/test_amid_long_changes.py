@@ -1,0 +1,78 @@
+"""Mail is put back from an archive, or a set-aside copy, that stands in the middle of a long change."""
+
+import contextlib
+import datetime
+import time
+
+from harness import mail
+from harness.syncing.shuffler import multiappend
+from test_archive_owner import USER, OwnerCase
+from test_put_back import SetAsideCase
+
+MANY = 3000
+
+
+def fill(session):
+    """Enough in the folder Big for its removal to take many commits."""
+    messages = [mail.message(f"m{n}", 200) for n in range(MANY)]
+    session.ok("CREATE Big")
+    session.ok(multiappend("Big", messages))
+    session.ok("SELECT Big")
+    session.ok(f"STORE 1:* +FLAGS.SILENT ({'w' * 3000})")
+    return messages
+
+
+class FromTheArchive(OwnerCase):
+    def test_mail_that_was_saved_along_with_the_first_step_comes_back(self):
+        self.begin(faulty_disks=True)
+        [active] = [it for it in self.cluster.nodes if self.cluster.active_on(it)]
+        passives = self.cluster.others(active)
+        session, other = (self.enterContext(contextlib.closing(active.imap(USER))) for _ in range(2))
+        fill(session)
+        other.ok("SELECT INBOX")
+        for it in (session, other):
+            it.ok(r"STORE 1:* +FLAGS.SILENT (\Deleted)")
+        for node in passives:
+            node.fault("slow", delay_ms=800)
+            node.pause()
+        # Both changes count as saved when the passives wake and read them. Any other order must do too.
+        for it, command in ((other, b"last COPY 1 Big\r\n"), (session, b"last CLOSE\r\n")):
+            it.socket.sendall(command)
+            time.sleep(0.15)
+        active.kill()
+        for node in passives:
+            node.resume()
+        began = time.time()
+        with contextlib.closing(passives[0].imap(USER)) as reader:
+            big = reader.status("Big")
+        during = datetime.datetime.fromtimestamp((2 * began + time.time()) / 3, datetime.UTC)
+        for node in passives:
+            node.fault("clear")
+        gone = big["UIDNEXT"] - 1 - big["MESSAGES"]
+        self.assertIn(f"back {gone:,} messages", self.succeed("user restore", USER, "--at", during.isoformat()))
+
+
+class FromACopy(SetAsideCase):
+    def test_each_message_of_a_half_done_move_comes_back_once(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        session = self.enterContext(contextlib.closing(self.active().imap(USER)))
+        saved = {}
+
+        def work():
+            saved["Other"] = fill(session)
+            session.ok("CREATE Other")
+            for node in self.cluster.nodes:
+                node.fault("slow", delay_ms=800)
+            session.socket.sendall(b"last MOVE 1:* Other\r\n")
+            saved["INBOX"] = [self.deliver(USER, name) for name in ("first", "second")]
+
+        self.lose_and_force(work, lets_it_settle=False)
+        with contextlib.suppress(ConnectionResetError):
+            self.assertNotIn(b"last OK", session.input.read()[-100:])
+        for node in self.cluster.nodes:
+            node.fault("clear")
+        self.assertIn("Put back 3,002 messages", self.succeed("database put-back", 0))
+        reader = self.enterContext(contextlib.closing(self.active().imap(USER)))
+        for folder, messages in saved.items():
+            found = reader.bodies(folder).values()
+            self.assertCountEqual(map(mail.without_trace, found) if folder == "INBOX" else found, messages)
