@@ -17,7 +17,7 @@ One `currentdate` or `:regex` had a whole script refused. Ten extensions were ad
 
 - Its `date` ignored `:index`, and always read the first field. Candor follows RFC 5260.
 - It has no `:quoteregex`, and a script that asked for one `duplicate` id twice failed.
-- `\d` did not match a `d` there. Here it does. In neither is it a digit.
+- `\d` did not match a `d` there. Here it did at first: bugs/rules-that-fired-for-other-mail.md. In neither is it a digit.
 
 **Hostile patterns.** Five were tried on a 2 MB message, such as 30,000 keys and `(a|b)*a.{5000}d`. Each delivery took 0.03 to 0.17 s on a crowded machine.
 

@@ -137,8 +137,10 @@ fn a_score_is_scaled_and_a_message_without_one_is_untested() {
     for (field, score, percent) in [
         ("No, score=-2.5 required=5", "1", "0"),
         ("Yes, score=5.0", "5", "50"),
+        ("2.9", "3", "29"),
         ("99", "10", "100"),
         ("un-known.", "0", "0"),
+        ("No, score=x required=10 WHITELISTED", "0", "0"),
     ] {
         let content = format!("X-Spam-Status: {field}\r\nX-Spam-Status: 3\r\n");
         assert_eq!(value_of("spamtest :matches", &content), score);
@@ -192,4 +194,10 @@ fn a_response_is_repeated_after_its_seconds_but_not_within_a_minute() {
         );
         assert_eq!(outcome.unwrap().response.unwrap().seconds, seconds);
     }
+}
+
+#[test]
+fn an_escape_from_another_dialect_does_not_match_its_letter() {
+    let script = r#"if header :regex "s" "\\r|\\n|\\t|\\d+" { discard; }"#;
+    assert!(run(&[script], "S: rent is due").unwrap().keep.is_some());
 }

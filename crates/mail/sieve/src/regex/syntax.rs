@@ -181,6 +181,8 @@ impl Parser<'_> {
             b'>' => Hir::look(Look::WordEndAscii),
             b'`' => Hir::look(Look::Start),
             b'\'' => Hir::look(Look::End),
+            // As in glibc. A rule with `\t` that never fired under Pigeonhole must not fire for each `t`.
+            b'a'..=b'z' if self.ignores_case => Hir::fail(),
             byte => self.literal(byte),
         })
     }

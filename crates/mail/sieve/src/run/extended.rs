@@ -136,9 +136,10 @@ impl Run<'_> {
                 1.0 + 9.0 * certainty
             }
         };
+        // The narrower type rounds the 28.999... that 2.9 comes to.
         Ok(value
             .and_then(|it| scale.certainty(&it))
-            .map(|it| score(it) as u8))
+            .map(|it| score(it) as f32 as u8))
     }
 
     pub(super) fn any_regex_matches(
