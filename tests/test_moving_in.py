@@ -134,3 +134,13 @@ class Site(MigrationCase):
         by_imap = moved(USER, "--from", f"imap://{self.old.address}", "--source-password", PASSWORD)
         self.assertEqual(by_imap, served(self.old.imap(USER)))
         self.assertGreater(len(by_imap), len(odd) // 2)
+
+    def test_stored_uidls_leave_with_an_export(self):
+        old = self.begin(more="pop3_uidl_format = %f\n")
+        for subject in ("first", "second"):
+            old.ok("APPEND INBOX", mail.message(subject))
+        known = Pop3(self.old.pop3, USER).listing("UIDL")
+        self.migrate(*self.arguments(self.old), "--uidls-from", f"pop3://{self.old.pop3}", "--final")
+        self.cluster.command("user export", USER, self.home.with_name(address(1)) / "Maildir").check_returncode()
+        self.old.adopt(address(1))
+        self.assertEqual(Pop3(self.old.pop3, address(1)).listing("UIDL"), known)

@@ -270,6 +270,7 @@ impl<S: MailService> Source for Account<S> {
             messages,
             left_out: unfinished.into_iter().collect(),
             only_keywords: None,
+            passed_over: Default::default(),
         })
     }
 

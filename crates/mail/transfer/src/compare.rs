@@ -141,11 +141,7 @@ async fn compare_folder(
             Some(_) => {}
         }
     }
-    for message in ours
-        .messages
-        .iter()
-        .filter(|it| theirs.find(it.uid).is_none())
-    {
+    for message in ours.messages.iter().filter(|it| theirs.lacks(it.uid)) {
         count("only in the copy", message);
     }
     let mut rest = &to_read[..];

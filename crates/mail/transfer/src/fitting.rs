@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use candor_mail::{INBOX, MAX_LEVELS, SEPARATOR, canonical_name, check_name, mended_name};
+use candor_mail::{
+    INBOX, MAX_LEVELS, SEPARATOR, UidValidity, canonical_name, check_name, mended_name,
+};
 use candor_protocol::imap::spelling::utf7;
 
 use crate::maildir::is_stray_byte;
@@ -25,6 +27,11 @@ pub(crate) fn fitted_name(name: &str) -> String {
         "{}-{hash:.8}",
         levels.join(&SEPARATOR.to_string())
     ))
+}
+
+/// Without what has told a folder apart from its namesakes.
+pub(crate) fn shared_name(name: &str, validity: UidValidity) -> &str {
+    name.trim_end_matches(&format!(" ({})", validity.0))
 }
 
 impl Survey {

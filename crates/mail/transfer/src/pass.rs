@@ -272,7 +272,7 @@ impl MigrationPass<'_> {
                 }
             }
         }
-        let gone = inventory.iter().filter(|it| listing.find(it.uid).is_none());
+        let gone = inventory.iter().filter(|it| listing.lacks(it.uid));
         delta.expunged = gone.cloned().collect();
         Ok(delta)
     }

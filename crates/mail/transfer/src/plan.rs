@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 
 use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
 
+use crate::fitting::shared_name;
 use crate::{Error, MigrationPass, Result, SourceFolder, Survey};
 
 pub(crate) struct Plan {
@@ -58,7 +59,8 @@ pub(crate) fn plan(
         let (name, Some(last)) = (&here.folder.name, here.transfer) else {
             return false;
         };
-        if !survey.is_silent_on(name) {
+        let shared = shared_name(name, source_validity(here));
+        if !survey.is_silent_on(name) && !survey.is_silent_on(shared) {
             return true;
         }
         // If it stayed, it would be closed for good.
@@ -90,11 +92,17 @@ pub(crate) fn plan(
     for validity in folders.iter().map(|it| it.uid_validity).chain(own) {
         *sharers.entry(validity.0).or_default() += 1;
     }
-    let mut judge = |here: &FolderOrigin, source| {
+    let mut judge = |here: &FolderOrigin, source: Option<&SourceFolder>| {
         let name = &here.folder.name;
+        let may_be_of_namesake = survey.passed_over.contains(name)
+            && source.is_some_and(|it| it.uid_validity != source_validity(here));
         match verdict(here, source) {
             Verdict::Fits => return false,
             Verdict::Discarded => {}
+            Verdict::Stale(_) if may_be_of_namesake && !pass.may_delete => clashes.push(format!(
+                "folder {name:?} is left out, and another would take its name \
+                 (rename that at the source, or --replace with --allow-deletions lets it)"
+            )),
             Verdict::Stale(_) if may_replace => {}
             Verdict::Stale(why) => clashes.push(format!(
                 "folder {name:?} {why} (--replace makes it what the source has)"

@@ -112,6 +112,8 @@ pub struct Listing {
     pub left_out: BTreeSet<Omission>,
     /// If the messages may have further keywords, which the source can't tell.
     pub only_keywords: Option<Vec<String>>,
+    /// Messages that the source has, though they are not listed.
+    pub passed_over: BTreeSet<Uid>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -157,6 +159,10 @@ impl Excluded {
 impl Listing {
     pub fn find(&self, uid: Uid) -> Option<&Summary> {
         find(&self.messages, uid)
+    }
+
+    pub(crate) fn lacks(&self, uid: Uid) -> bool {
+        self.find(uid).is_none() && !self.passed_over.contains(&uid)
     }
 
     /// A message's flags, with those keywords of its `copy` that the source can't tell.

@@ -6,7 +6,8 @@ use anyhow::bail;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, Namespace};
 use candor_process::say;
-use candor_transfer::maildir::{MaildirSource, add_to_inbox, export};
+use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
+use candor_transfer::maildir::{MaildirSource, add_to_inbox, add_uidls, export};
 use candor_transfer::{Progress, Strictness, Unsent, compare};
 
 use super::remote;
@@ -23,7 +24,7 @@ pub struct Export {
 
 impl Export {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let _: ClusterStatus = client.read(&["status"], &()).await?;
+        let status: ClusterStatus = client.read(&["status"], &()).await?;
         let (mut account, progress) = (
             remote::account(client, 0, self.address.clone()),
             Progress::default(),
@@ -34,6 +35,9 @@ impl Export {
                 unsent.extend(account.unsent(queued).await?);
             }
             let mut outcome = export(&mut account, &self.target, &progress).await?;
+            if may_have_uidls(&status) {
+                add_uidls(&self.target, &account).await?;
+            }
             outcome
                 .left_out
                 .extend(account.left_out_of_exports().await?);
@@ -71,6 +75,10 @@ impl Export {
         }
         Ok(())
     }
+}
+
+pub(super) fn may_have_uidls(status: &ClusterStatus) -> bool {
+    (status.nodes.iter()).any(|it| it.level >= Some(KEPT_UIDLS_LEVEL))
 }
 
 pub(super) fn tell_of_hidden(messages: usize) {

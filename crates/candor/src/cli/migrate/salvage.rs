@@ -9,7 +9,7 @@ use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Ui
 use candor_mail::{Change, HiddenMessage, ModSeq, Redirect};
 use candor_process::say;
 use candor_protocol::MailService;
-use candor_transfer::maildir::{add_to_inbox, export};
+use candor_transfer::maildir::{add_to_inbox, add_uidls, export};
 use candor_transfer::{Account, Error, Listing, Mail, Progress, Result, Source};
 use candor_transfer::{SourceFolder, Summary, Survey, Unsent};
 
@@ -61,7 +61,7 @@ struct Readable {
 
 impl Salvage {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let _: ClusterStatus = client.read(&["status"], &()).await?;
+        let status: ClusterStatus = client.read(&["status"], &()).await?;
         let mut source = Readable {
             account: Account::new(Impatient(Remote::new(client, 0)), self.address.clone()),
             folder: String::new(),
@@ -92,6 +92,11 @@ impl Salvage {
         match source.account.left_out_of_exports().await {
             Ok(scripts) => (scripts.iter()).for_each(|it| say(format_args!("left out: {it}"))),
             Err(_) => say("left out: any Sieve scripts"),
+        }
+        if super::export::may_have_uidls(&status)
+            && add_uidls(&self.target, &source.account).await.is_err()
+        {
+            say("left out: any UIDLs that a migration has stored");
         }
         if source.has_lost_subscriptions {
             say("LOST: the subscriptions");
@@ -245,6 +250,7 @@ impl Readable {
             messages,
             left_out: Default::default(),
             only_keywords: None,
+            passed_over: Default::default(),
         }))
     }
 }
@@ -276,6 +282,7 @@ impl Source for Readable {
                 messages: Vec::new(),
                 left_out: Default::default(),
                 only_keywords: None,
+                passed_over: Default::default(),
             });
         };
         let has_old_flags = |it: &&Summary| it.modseq == ModSeq::LOST;

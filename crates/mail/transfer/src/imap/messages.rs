@@ -154,6 +154,7 @@ impl ImapSource {
             messages,
             left_out,
             only_keywords: None,
+            passed_over: Default::default(),
         })
     }
 

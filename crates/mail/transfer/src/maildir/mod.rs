@@ -7,6 +7,6 @@ mod index_log;
 mod source;
 
 pub(crate) use directory::{Directory, is_stray_byte};
-pub use export::{add_to_inbox, export};
+pub use export::{add_to_inbox, add_uidls, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;

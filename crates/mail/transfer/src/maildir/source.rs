@@ -235,6 +235,7 @@ impl Folder {
         let text = self.top.read_text(KEYWORDS)?;
         let keywords = Keywords::parse(text.as_deref().unwrap_or_default());
         let (mut messages, mut files) = (Vec::new(), BTreeMap::new());
+        let mut passed_over = BTreeSet::new();
         let mut found = Vec::from_iter(found);
         found.sort_by_cached_key(|(base, _)| format::delivery_time(base));
         for (base, (name, stat)) in found {
@@ -247,6 +248,7 @@ impl Folder {
                     "in {path} each message that is a symbolic link. A pass over IMAP with --replace brings them"
                 );
                 left_out.insert(Omitted::Content.of(what));
+                passed_over.insert(uid);
                 continue;
             }
             for letter in keywords.unnamed_letters(&name.1) {
@@ -285,6 +287,7 @@ impl Folder {
             messages,
             left_out,
             only_keywords,
+            passed_over,
         };
         Ok((listing, files))
     }

@@ -414,3 +414,32 @@ async fn a_file_keeps_its_uid_though_its_line_has_no_end_or_spaces_after_the_nam
         assert_eq!(found, [(3, 24), (8, 5), (9, 1)], "{end:?}");
     }
 }
+
+#[tokio::test]
+async fn a_message_that_has_become_a_link_stays_here() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    maildir.put("cur/3.c:2,", b"three\n");
+    pass(&mut maildir.source(), &target).await.unwrap();
+    let before = target.listings().await;
+    fs::rename(maildir.path("cur/3.c:2,"), maildir.path("cold")).unwrap();
+    symlink(maildir.path("cold"), maildir.path("cur/3.c:2,")).unwrap();
+    pass(&mut maildir.source(), &target).await.unwrap();
+    assert_eq!(target.listings().await, before);
+}
+
+#[tokio::test]
+async fn either_of_two_namesakes_stays_here_while_it_cannot_be_read() {
+    for away in [".a&AAk-b", ".a_b"] {
+        let (maildir, target) = (Maildir::new(), Store::new());
+        for (name, list) in [(".a&AAk-b", b"3 V70 N1\n"), (".a_b", b"3 V80 N1\n")] {
+            maildir.put(&format!("{name}/dovecot-uidlist"), list);
+            maildir.put(&format!("{name}/cur/3.c:2,"), list);
+        }
+        pass(&mut maildir.source(), &target).await.unwrap();
+        let before = target.listings().await;
+        fs::remove_dir_all(maildir.path(away).join("cur")).unwrap();
+        let outcome = pass(&mut maildir.source(), &target).await;
+        assert_eq!(target.listings().await, before, "{away}");
+        assert_eq!(outcome.is_err(), away == ".a_b");
+    }
+}
