@@ -66,3 +66,30 @@ class ForgetfulEtcd(Fleet, ClusterCase):
         wait_until(lambda: '{"4":1}' in saved(), "a node to save the drain")
         etcd.restore(before)
         wait_until(lambda: stored()["draining"] == [4], "the drain to be put back")
+
+
+class ForgottenGrowth(Fleet, ClusterCase):
+    uses_etcd = True
+
+    def test_a_growth_goes_on_after_a_restore_of_etcd(self):
+        node, second, third = self.start(databases=1, users=4, cache_mib=8).nodes
+        self.cluster.wait_healthy()
+        wait_until(lambda: node.admin("GET", "/v1/upgrade")["level"] >= 4, "the level")
+        before = self.etcd.back_up()
+        node.admin("POST", "/v1/growth", {"to": 2})
+        # A growth cannot end while a copy is down.
+        third.kill()
+        members = node.data / "members"
+        wait_until(lambda: members.exists() and "added_databases" in members.read_text(), "the order to be saved")
+        node.kill()
+        second.kill()
+        self.etcd.restore(before)
+        for each in self.cluster.nodes:
+            each.start()
+
+        def progress():
+            code, body = node.http("GET", "/v1/growth", f"Bearer {node.token}")
+            return code == 200 and [json.loads(body)[it] for it in ("databases", "slots_to_move", "slots_to_clear")]
+
+        wait_until(lambda: progress() == [2, 0, 0], progress, 150)
+        wait_until(lambda: not node.admin("GET", "/v1/growth")["growing"], "the order to end")

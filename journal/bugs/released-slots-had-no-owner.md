@@ -4,11 +4,11 @@
 Their mail got "try again" until the next repair. Nothing was lost, since the source keeps the accounts.
 
 **A wrong guess.** Seed 5494 of `growth` showed this, and the simulator got a mover that always repaired after 5 s. The product had no such mover.
-Its next try needs the order to grow, which a restored etcd may lack, and an answer from every database.
+Its next try needed the order to grow, which a restored etcd could lack, and an answer from every database.
 
 | Option | Outcome |
 |---|---|
-| Save the order to grow on the nodes | Reasoned about. Any one silent database would still hold the slots up |
+| Save the order to grow on the nodes | Built too, so that a growth ends: `test_a_growth_goes_on_after_a_restore_of_etcd`. But any one silent database would still hold the slots up |
 | The source's node repairs once the target's table has stood still for 2 s, or for 15 s with an inflow | 2 of 2,000 seeds failed: a call gives up after 10 s |
 | **It tries after 2 s without progress on those slots, and then after 15 s** | Built. The long second wait keeps two repairs from cancelling each other for ever |
 

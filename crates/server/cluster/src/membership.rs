@@ -30,6 +30,9 @@ pub struct Membership {
     /// The same for rebalancing. It is counted from level 4 on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rebalance_changes: Option<u64>,
+    /// How often the order to grow has changed, and the number of databases while it stands. Level 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub growth_order: Option<GrowthOrder>,
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
@@ -46,6 +49,12 @@ pub struct NamedToken {
     pub name: String,
     pub role: String,
     pub created_unix_seconds: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GrowthOrder {
+    pub changes: u64,
+    pub to: Option<u32>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -84,6 +93,8 @@ impl Membership {
         self.link_keys.extend(&other.link_keys);
         let mut has_later_order = other.rebalance_changes > self.rebalance_changes;
         self.rebalance_changes = self.rebalance_changes.max(other.rebalance_changes);
+        has_later_order |= other.growth_order > self.growth_order;
+        self.growth_order = self.growth_order.max(other.growth_order);
         for (&node, &changes) in &other.drain_changes {
             let own = self.drain_changes.entry(node).or_default();
             has_later_order |= changes > *own;

@@ -61,7 +61,7 @@ async fn grow_when_ordered(mover: Mover<HostDatabases>, coordinator: Coordinator
             }
             let note = |orders: &mut Orders| {
                 if orders.growing_to == wanted {
-                    orders.growing_to = wanted.filter(|_| problem.is_some());
+                    orders.set_growing_to(wanted.filter(|_| problem.is_some()));
                     orders.growth_problem.clone_from(&problem);
                     orders.growth_awaits_quarantine = awaits_quarantine;
                 }

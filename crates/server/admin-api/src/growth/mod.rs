@@ -124,13 +124,13 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
             return Err(cannot_grow("another order has just added databases"));
         }
         orders.members.added_databases.clone_from(&wanted);
-        orders.growing_to = Some(to);
+        orders.recall(&known);
+        orders.set_growing_to(Some(to));
         orders.growth_awaits_quarantine = false;
         Ok(())
     };
-    admin
-        .overseer
-        .learn(&admin.coordinator.change_orders(change).await?.members);
+    let orders = admin.coordinator.change_orders(change).await?;
+    admin.overseer.save(&orders).await;
     tracing::info!("the cluster grows from {present} to {to} databases");
     Ok(Json(Grow { to }))
 }

@@ -11,9 +11,10 @@ use super::backend::{Swap, Transaction};
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
+use crate::membership::GrowthOrder;
 use crate::{Levels, Membership};
 
-const COUNTED_REBALANCING_LEVEL: u64 = 4;
+const COUNTED_ORDERS_LEVEL: u64 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -28,6 +29,7 @@ pub struct Orders {
     pub levels: Levels,
     /// Slots are to move until so many databases each have their share. It ends by itself.
     #[serde(skip_serializing_if = "Option::is_none")]
+    /// Change it by [`Orders::set_growing_to`].
     pub growing_to: Option<u32>,
     /// Why the last try at that ended early.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -60,15 +62,31 @@ impl Orders {
         self.rebalancing = is_wanted;
     }
 
+    /// From level 4 on the nodes save it too.
+    pub fn set_growing_to(&mut self, to: Option<u32>) {
+        let order = &mut self.members.growth_order;
+        if self.growing_to != to && (self.levels.cluster >= COUNTED_ORDERS_LEVEL || order.is_some())
+        {
+            let changes = order.map_or(0, |it| it.changes).saturating_add(1);
+            *order = Some(GrowthOrder { changes, to });
+        }
+        self.growing_to = to;
+    }
+
     /// A count proves the level, even if a restored coordinator has not got that back yet.
     fn counts_rebalancing(&self) -> bool {
-        self.levels.cluster >= COUNTED_REBALANCING_LEVEL || self.members.rebalance_changes.is_some()
+        self.levels.cluster >= COUNTED_ORDERS_LEVEL || self.members.rebalance_changes.is_some()
     }
 
     /// Puts back what a node knows, and the coordinator has lost. Orders that an older release
     /// gave get their counts here, so that the nodes save those too.
     pub fn recall(&mut self, known: &Membership) {
         self.members.merge(known);
+        if let Some(order) = self.members.growth_order {
+            self.growing_to = order.to;
+            self.growth_problem.take_if(|_| order.to.is_none());
+            self.growth_awaits_quarantine &= order.to.is_some();
+        }
         for &node in &self.draining {
             self.members.drain_changes.entry(node).or_insert(1);
         }
