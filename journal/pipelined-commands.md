@@ -14,8 +14,10 @@
 | STATUS | 256 | |
 | FETCH | 128 | other items, `*`, `$`, CHANGEDSINCE, setting `\Seen`, or a full reply |
 | STORE | 64 | a message named twice, `*`, `$`, UNCHANGEDSINCE, or 128 messages |
+| UID COPY, UID MOVE | 32 | another target, a lower UID, `*`, `$`, or 128 messages |
+| APPEND | 32 | another folder, a message that has not all arrived or is binary, MULTIAPPEND, or about 256 KiB |
 
-Other commands still go one by one, APPEND, COPY and MOVE among them. If another session has changed the folder, a run's first STORE reports the flags of all,
+Other commands still go one by one. If another session has changed the folder, a run's first STORE reports the flags of all,
 even of silent ones: that change may hide behind any of them.
 
 A long FETCH, or a long message, keeps one call in flight (`imap::read_ahead`). It begins only once the client has taken a reply, and only with memory to spare.
@@ -35,3 +37,11 @@ The first version began at once, and a test showed that a client which never rea
 
 **Copies and wake-ups** were only profiled: `perf` over three nodes, in `candor-bench mix basic --rate 1500` on a busy machine. `memmove` took 4.3% of the processor time, and
 `finish_task_switch` 6.6%. So fewer copies can gain little. Nothing was changed, and why reads wait behind deliveries was not found.
+
+## APPEND, COPY and MOVE
+
+One merged `Copy` or MULTIAPPEND would have needed no new frame. But its commands would share a MODSEQ, and so be answered otherwise than one by one. So level 4 has `AppendEach` and `CopyEach`.
+On a quiet machine, 200 pipelined APPEND of two bytes take 59 to 61 ms, and 200 UID COPY 58 to 61. That is 20 round trips, where one by one needs at least 400. 200 STATUS take 4.4 to 4.7 ms.
+
+**A loss in the first version,** which the test with mbsync found before it was merged. An account's first change gives it a tree. Each append of the run opened the mailbox from the listing as it was before,
+so each made a new tree, and only the last message stayed. The property test had begun with mail. A listing now serves one opening, and a run whose UIDs are not adjacent is undone.
