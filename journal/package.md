@@ -20,3 +20,25 @@ It tries a disk with a nameless file. A named one could be left behind, and woul
 One table names the commands that destroy, and the question is asked before any of them runs. Asking inside each command could show
 more, such as the number of messages, but each would need `--yes` passed down. A test holds the table to the real command line.
 It asks only if both standard input and standard error are terminals.
+
+## Following the guide
+
+A model that had not written the code followed `docs/operating/deploying.md` on eleven hosts. Each had its own network, mount and process namespaces and an
+overlaid root: six nodes on ext4, three etcd 3.4 members with roles, HAProxy 2.6 with Postfix 3.7, and the operator's, which also ran an S3 server.
+A message was traced from Postfix's log to its UID. One was expunged through HAProxy, its client's address and app were found with
+`candor user history` and in the console, and it was restored. With one node stopped, six logins of six went through.
+
+| What was wrong | Now |
+|---|---|
+| The guide had no archive, so nothing could be restored | It has one, and `archive begin` |
+| The unit had no place for S3's credentials, and would make a folder read-only | It reads `/etc/candor/environment`. The guide names `ReadWritePaths` |
+| `init` writes the key's path on the operator's machine into each config | The guide rewrites it |
+| The doctor never tried the archive | It lists it |
+| `/etc/default/etcd` is a conffile, so dpkg offers to replace it | `--force-confold` |
+| Nothing installed HAProxy, Postfix or swaks | A step does |
+| Postfix took mail for unknown addresses, and bounced it | [Recipient lookups](recipient-lookups.md), whose steps were followed too. `reject_unverified_recipient` worked too, but delayed a first message by 3 s |
+| The alert rules were under `/usr/share/doc`, which slim systems leave out | `/usr/share/candor/monitoring` |
+
+**The unit has not run under systemd**, which would have had to write to the machine's own control groups. Its commands ran as `candor`, with its capabilities
+and `no_new_privs`. Under `strace`, a node made 88 kinds of system call from its start to its stop, with mail, an archive and a verify, and `@system-service` has them all.
+The rest of its sandbox is untried, as are the `systemctl` steps, dm-crypt and the firewall. To save room, `log_mib` was 32 and `cache_mib` 128.

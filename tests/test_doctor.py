@@ -57,6 +57,14 @@ class BeforeTheFirstStart(ClusterCase):
             self.assertRegex(result.stdout, line)
         self.assertFalse(self.data.exists())
 
+    def test_the_doctor_tries_the_archive(self):
+        archive = self.folder / "archive"
+        self.config.write_text(f'{self.config.read_text()}\n[archive]\nurl = "file://{archive}"\nunencrypted = true\n')
+        self.assertRegex(candor("doctor", "--config", self.config).stdout, "FAILED +archive")
+        archive.mkdir()
+        self.assertRegex(candor("doctor", "--config", self.config).stdout, "ok +archive")
+        self.assertEqual(list(archive.iterdir()), [])
+
     def test_the_doctor_tries_each_disk(self):
         in_memory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
         node = self.data / "node1"
@@ -107,6 +115,8 @@ class Package(ClusterCase):
         version = run("dpkg-deb", "--field", package, "Version").strip()
         self.assertEqual(run(root / "usr/bin/candor", "--version").split()[1], version)
         self.assertIn("libc6", run("dpkg-deb", "--field", package, "Depends"))
+        for name in ("alerts.yml", "dashboard.json"):
+            self.assertTrue((root / "usr/share/candor/monitoring" / name).exists(), name)
 
         unit = root / "lib/systemd/system/candor.service"
         unit.write_text(unit.read_text().replace("/usr/bin/candor", f"{root}/usr/bin/candor"))

@@ -266,6 +266,12 @@ impl Bucket {
         Ok(bytes)
     }
 
+    /// Fails unless it can be listed. It writes nothing.
+    pub async fn check(&self) -> Result<()> {
+        let found = self.request(self.store.list_with_delimiter(None)).await?;
+        (found.map(drop)).ok_or_else(|| self.failure("there is no such bucket".to_owned()))
+    }
+
     pub(crate) async fn list(&self, prefix: &str) -> Result<Listing> {
         let path = Path::from(prefix);
         let found = self.request(self.store.list_with_delimiter(Some(&path)));

@@ -19,9 +19,11 @@ const PACKAGED_CONFIG: &str = "/etc/candor/node.toml";
 const DEFAULT_DATA_DIR: &str = "/var/lib/candor";
 
 #[derive(clap::Args)]
-#[command(after_help = "Run it as the node's user. Exits with 1 if a check has FAILED.")]
+#[command(
+    after_help = "Run it as the node's user, with its AWS_ variables. Exits with 1 if a check has FAILED."
+)]
 pub struct Options {
-    /// Also check this config, its etcd and its peers [default: /etc/candor/node.toml, if it exists]
+    /// Also check this config, its etcd, peers and archive [default: /etc/candor/node.toml, if it exists]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Without a config: where the mail would be kept [default: /var/lib/candor]
@@ -88,6 +90,9 @@ async fn check_node(file: &Path, report: &mut Report) -> anyhow::Result<()> {
     let (etcd, peers) = tokio::join!(network::coordinator(&config), network::peers(&config));
     report.add("coordinator", etcd);
     report.add("peers", peers);
+    if let Some(archive) = &config.archive {
+        report.add("archive", network::archive(&archive.url).await);
+    }
     Ok(())
 }
 

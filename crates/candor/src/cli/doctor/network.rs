@@ -1,7 +1,8 @@
-//! Whether the coordinator and the peers can be reached from here.
+//! Whether the coordinator, the archive and the peers can be reached from here.
 
 use std::time::Duration;
 
+use candor_archive::Bucket;
 use candor_config::Config;
 use candor_dial::Destination;
 use futures_util::future::join_all;
@@ -19,6 +20,13 @@ pub async fn coordinator(config: &Config) -> Verdict {
     match compare.await {
         Ok(()) => Verdict::Fine("it answers, and has no other layout".into()),
         Err(error) => Verdict::Failed(format!("{error:#}")),
+    }
+}
+
+pub async fn archive(url: &str) -> Verdict {
+    match async { Bucket::open(url)?.check().await }.await {
+        Ok(()) => Verdict::Fine(format!("{url} can be read")),
+        Err(error) => Verdict::Failed(error.to_string()),
     }
 }
 
