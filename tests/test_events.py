@@ -2,11 +2,13 @@
 
 import hmac
 import json
+from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.events import Webhook, history, logged_events, metrics, restart, send
+from harness.pop3 import Pop3
 from harness.sieve import ManageSieve
 from harness.system import wait_until
 
@@ -162,6 +164,24 @@ class Events(ClusterCase):
             ("login", None, None),
         ]
         self.assertEqual(fields(history(third, ANN)["events"], "event", "action", "token"), expected)
+
+    def test_a_session_that_outlives_its_account_adds_nothing_to_its_history(self):
+        node = self.nodes[0]
+        config = Path(node.entry["config"])
+        config.write_text(config.read_text().replace("throttle = false", "throttle = true"))
+        restart(node)
+        self.cluster.wait_healthy()
+        node.lmtp().deliver(ANN, letter("one"))
+        session = Pop3(node.entry["pop3"], ANN)
+        session.run("DELE 1")
+        guesser = Pop3(node.entry["pop3"])
+        guesser.ok(f"USER {ANN}")
+        guesser.socket.sendall(b"PASS wrong\r\n")
+        wait_until(lambda: "login failed" in node.logged(), "the delay before the refusal")
+        node.admin("DELETE", f"/v1/users/{ANN}")
+        self.assertIn("-ERR", session.run("QUIT"))
+        self.assertIn(b"-ERR", guesser.line())
+        self.assertEqual(fields(history(node, ANN)["events"], "event", "outcome"), [("admin", "ok")])
 
     def test_a_webhook_gets_what_waited_for_it_and_the_rest_is_counted(self):
         node, hook, secret = self.nodes[0], Webhook(), "sixteen-or-more-characters"

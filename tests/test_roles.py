@@ -3,6 +3,7 @@
 import json
 import re
 import time
+from datetime import UTC, datetime
 
 from harness import mail
 from harness.case import ClusterCase
@@ -80,8 +81,56 @@ class Routes(RolesCase):
         return None
 
 
+class Helpdesk(RolesCase):
+    def test_it_restores_mail_but_not_that_of_a_deleted_account(self):
+        self.start(databases=1, users=1, archive=f"file://{self.folder}/archive").wait_healthy()
+        node, helpdesk, user = self.cluster.nodes[0], self.token("helpdesk"), f"/v1/users/{address(0)}"
+        node.lmtp().deliver(address(0), mail.message("one"))
+        node.admin("POST", "/v1/archive/flush")
+        then = {}
+
+        def restore(**more):
+            return node.http("POST", f"{user}/restore", helpdesk, then | more)[0]
+
+        def restores_the_present():
+            then["at"] = datetime.now(UTC).isoformat()
+            return restore() == 200
+
+        wait_until(restores_the_present, "a restore point")
+        node.admin("DELETE", user)
+        self.assertEqual((restore(), node.http("GET", user, helpdesk)[0]), (403, 404))
+        node.admin("POST", "/v1/users", {"address": address(0), "password": PASSWORD})
+        self.assertEqual((restore(), restore(same_owner=True)), (400, 403))
+        self.assertEqual(node.admin("GET", user)["messages"], 0)
+
+
 class Revocation(RolesCase):
     uses_etcd = True
+
+    def test_a_node_that_missed_it_does_not_believe_a_restored_coordinator(self):
+        self.start(databases=1, users=1).wait_healthy()
+        (*others, absent), leaver = self.cluster.nodes, self.token("admin")
+        backup = self.etcd.back_up()
+        absent.kill()
+        others[0].admin("DELETE", "/v1/tokens/a-admin")
+        saved = others[1].data / "members"
+        wait_until(lambda: saved.exists() and re.search(r'"\w{64}":null', saved.read_text()), "a node to save it")
+        for node in others:
+            node.kill()
+        self.etcd.restore(backup)
+
+        def code(token):
+            return absent.http("GET", "/v1/tokens", token)[0]
+
+        def is_refused():
+            self.assertIn(answer := code(leaver), (401, 503))
+            return answer == 401
+
+        absent.start()
+        wait_until(lambda: code(f"Bearer {absent.token}") == 200, "the coordinator")
+        self.assertEqual(code(leaver), 503)
+        others[1].start()
+        wait_until(is_refused, "word of the revocation")
 
     def test_it_holds_at_once_and_outlasts_a_restored_coordinator(self):
         self.start(databases=1, users=2).wait_healthy()

@@ -29,7 +29,7 @@ pub enum ApiError {
         held: &'static str,
     },
     #[error(
-        "the coordinator does not answer, so this token may have been revoked. Try again, or use the operator's token"
+        "the coordinator or most nodes do not answer, so this token may have been revoked. Try again, or use the operator's token"
     )]
     TokenUnchecked,
     #[error("a token named {0} exists already; revoke it first")]

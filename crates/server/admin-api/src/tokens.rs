@@ -43,9 +43,14 @@ pub struct Tokens {
     pub tokens: Vec<NamedToken>,
 }
 
-/// When the last successful read of the coordinator began. Requests that wait together share one.
+/// Requests that wait together share one.
 #[derive(Default)]
-pub struct LastRecheck(Mutex<Option<Instant>>);
+pub struct LastRecheck {
+    /// When the last successful read of the coordinator began.
+    began: Mutex<Option<Instant>>,
+    /// How many connections to the coordinator had been made when the peers were last asked.
+    connections: Mutex<Option<u64>>,
+}
 
 impl Admin {
     pub(crate) async fn holder_of(&self, token: &str, needed: Role) -> Result<Holder, ApiError> {
@@ -81,12 +86,20 @@ impl Admin {
     async fn recheck_tokens(&self) -> bool {
         let asked = Instant::now();
         let recheck = async {
-            let mut last = self.last_recheck.0.lock().await;
+            let mut last = self.last_recheck.began.lock().await;
             if last.is_none_or(|it| it < asked) {
                 let began = Instant::now();
                 self.overseer
                     .learn(&self.coordinator.orders().await.ok()?.members);
                 *last = Some(began);
+            }
+            drop(last);
+            // The coordinator may have gone back since the last connection.
+            let connections = Some(*self.coordinator.connections_made().borrow());
+            let mut checked = self.last_recheck.connections.lock().await;
+            if *checked != connections {
+                self.events.gather_revocations().await.then_some(())?;
+                *checked = connections;
             }
             Some(())
         };
@@ -184,18 +197,20 @@ pub(crate) async fn revoke(
     State(admin): Shared,
     Path(name): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    let (known, mut was_found) = (admin.overseer.membership(), false);
+    let (known, mut hashes) = (admin.overseer.membership(), Vec::new());
     let revoke = |orders: &mut Orders| {
         orders.recall(&known);
-        for token in orders.members.named_tokens.values_mut() {
-            was_found |= token.take_if(|it| it.name == name).is_some();
+        for (hash, token) in &mut orders.members.named_tokens {
+            hashes.extend(token.take_if(|it| it.name == name).map(|_| hash.clone()));
         }
         Ok::<_, ApiError>(())
     };
     admin
         .overseer
         .learn(&admin.coordinator.change_orders(revoke).await?.members);
-    was_found
-        .then_some(StatusCode::NO_CONTENT)
-        .ok_or(ApiError::NoSuchToken)
+    if hashes.is_empty() {
+        return Err(ApiError::NoSuchToken);
+    }
+    admin.events.spread_revocations(hashes).await;
+    Ok(StatusCode::NO_CONTENT)
 }

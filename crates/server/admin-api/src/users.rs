@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::Operator;
 use super::error::parse_body;
-use super::routes::Subject;
+use super::routes::{Holder, Role, Subject};
+use super::user_restore::{self, RestoreUser, UserRestored};
 use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
@@ -181,6 +182,27 @@ pub(super) async fn delete(
         admin.events.erase(&address.parse()?);
     }
     result
+}
+
+/// Only the role that deletes accounts may bring back a deleted one, or its mail.
+pub(super) async fn restore(
+    State(admin): Shared,
+    Extension(Holder { role, .. }): Extension<Holder>,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<Json<UserRestored>, ApiError> {
+    if role < Role::Admin {
+        let RestoreUser { same_owner, .. } = parse_body(&body)?;
+        match read_record(&admin.service, &address.parse()?).await {
+            Ok(_) if !same_owner => {}
+            Ok(_) | Err(Refusal::NoSuchAccount) => {
+                let (needed, held) = (Role::Admin.name(), role.name());
+                return Err(ApiError::BeyondRole { needed, held });
+            }
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+    user_restore::run(State(admin), Path(address), body).await
 }
 
 /// For a change that overwrites or destroys, and so must not be sent once its operator has gone.

@@ -135,7 +135,7 @@ impl Doors {
             })?;
         shutdown.recorder.get_or_init(|| recorder.clone());
         let admin = Admin {
-            events: Events::start(&service, recorder, &config.data_dir),
+            events: Events::start(&service, overseer.clone(), recorder, &config.data_dir),
             master_users: config.auth.master_users.clone(),
             last_recheck: Default::default(),
             readings: Default::default(),

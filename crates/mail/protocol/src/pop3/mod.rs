@@ -203,7 +203,12 @@ async fn remove_deleted(
 ) -> Result<(), Failure> {
     let removed = maildrop.remove_deleted().await;
     let uids = removed.as_ref().unwrap_or(&maildrop.deleted);
-    if !uids.is_empty() {
+    // A deleted account's events have been erased, and its address may be another's by now.
+    let is_ousted = matches!(
+        removed,
+        Err(Refusal::NoSuchAccount | Refusal::PasswordChanged)
+    );
+    if !uids.is_empty() && !is_ousted {
         candor_events::record(Event {
             id: EventId::draw(),
             account: Some(maildrop.account().as_str()),

@@ -3,6 +3,7 @@
 mod erasures;
 pub mod history;
 mod last_logins;
+mod revocations;
 pub mod timings;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::Overseer;
+
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// For answers from memory.
 const QUICK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +35,7 @@ const MAX_DISK_JOBS: usize = 2;
 #[derive(Clone)]
 pub struct Events {
     host: Host,
+    overseer: Overseer,
     pub(crate) recorder: Recorder,
     disk_jobs: Arc<Semaphore>,
     erasures: Arc<erasures::Owed>,
@@ -45,12 +49,21 @@ enum Question {
     Erase(Vec<(String, Duration)>),
     Timings,
     UnsavedLogins(Vec<String>),
+    /// With the tokens' hashes.
+    SaveRevocations(Vec<String>),
+    Revocations,
 }
 
 impl Events {
-    pub fn start(service: &HostService, recorder: Recorder, data_folder: &Path) -> Self {
+    pub fn start(
+        service: &HostService,
+        overseer: Overseer,
+        recorder: Recorder,
+        data_folder: &Path,
+    ) -> Self {
         let events = Self {
             host: service.host.clone(),
+            overseer,
             recorder,
             disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
             erasures: Arc::default(),
@@ -89,6 +102,11 @@ impl Events {
             Question::UnsavedLogins(accounts) => {
                 serde_json::to_vec(&self.recorder.logins.times_of(&accounts))
             }
+            Question::SaveRevocations(hashes) => {
+                self.save_revocations(hashes).await;
+                serde_json::to_vec(&())
+            }
+            Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
         };
         answer.ok()
     }

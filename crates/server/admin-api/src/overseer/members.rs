@@ -38,6 +38,19 @@ impl Overseer {
         self.0.membership.borrow().named_tokens.get(hash)?.clone()
     }
 
+    /// Their hashes. `None` until the data folder has been read.
+    pub fn revoked_tokens(&self) -> Option<Vec<String>> {
+        let has_read = *self.0.has_read_members.borrow();
+        let tokens = has_read.then(|| self.membership().named_tokens)?;
+        Some(
+            tokens
+                .into_iter()
+                .filter(|it| it.1.is_none())
+                .map(|it| it.0)
+                .collect(),
+        )
+    }
+
     pub fn has_own_token(&self) -> bool {
         self.0.cluster.lists_own_token()
     }

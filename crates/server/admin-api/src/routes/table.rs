@@ -48,7 +48,7 @@ pub(super) fn all() -> Vec<Route> {
         route("POST /v1/users/{address}/app-passwords", Admin, access::add, "Make an app password").takes::<access::NewAppPassword>(),
         route("DELETE /v1/users/{address}/app-passwords/{name}", Helpdesk, access::revoke, "Revoke an app password"),
         route("PUT /v1/users/{address}/special-use", Helpdesk, transfer::set_uses, "Say what a folder is for").takes::<transfer::SpecialUses>(),
-        route("POST /v1/users/{address}/restore", Helpdesk, user_restore::run, "Restore mail from the archive").takes::<user_restore::RestoreUser>(),
+        route("POST /v1/users/{address}/restore", Helpdesk, users::restore, "Restore mail from the archive").takes::<user_restore::RestoreUser>(),
         route("POST /v1/users/{address}/transfer", Admin, transfer::call, "Migrate, export or salvage mail"),
         route("POST /v1/scripts/check", Admin, scripts::check, "Check a Sieve script").takes::<scripts::CheckScript>(),
 

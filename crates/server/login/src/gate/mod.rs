@@ -180,17 +180,13 @@ impl<Service> Visitor<Service> {
 }
 
 impl<Service: MailService> Visitor<Service> {
-    async fn enter(&mut self, claim: Claim, known: &mut Option<Address>) -> Result<Holder, Denial> {
-        let (gate, client, began) = (&self.gate, self.client(), Instant::now());
-        let outcome = gate.check(client, claim, known).await;
-        if outcome.is_err() && gate.delays_failures {
-            sleep_until(began + FAILURE_TIME).await;
-        }
+    fn enter(&mut self, entry: proof::Entry) -> Result<Holder, Denial> {
+        let (gate, client) = (&self.gate, self.client());
         let proof::Entry {
             holder,
             master,
             expiry,
-        } = outcome?;
+        } = entry;
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
@@ -211,8 +207,15 @@ impl<Service: MailService> Visitor<Service> {
 impl<Service: MailService> Login for Visitor<Service> {
     async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
         let mut attempt = recording::Attempt::begin(&claim);
-        let result = self.enter(claim, &mut attempt.known).await;
+        let (gate, began) = (&self.gate, Instant::now());
+        let entry = gate.check(self.client(), claim, &mut attempt.known).await;
+        let is_delayed = entry.is_err() && gate.delays_failures;
+        let result = entry.and_then(|it| self.enter(it));
+        // Before the delay, in which the account may be deleted and its events erased.
         attempt.record(&self.describe_client(), &result);
+        if is_delayed {
+            sleep_until(began + FAILURE_TIME).await;
+        }
         result
     }
 
