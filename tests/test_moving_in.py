@@ -135,7 +135,7 @@ class Site(MigrationCase):
         self.assertEqual(by_imap, served(self.old.imap(USER)))
         self.assertGreater(len(by_imap), len(odd) // 2)
 
-    def test_stored_uidls_leave_with_an_export(self):
+    def test_stored_uidls_leave_with_an_export_and_come_back(self):
         old = self.begin(more="pop3_uidl_format = %f\n")
         for subject in ("first", "second"):
             old.ok("APPEND INBOX", mail.message(subject))
@@ -144,3 +144,5 @@ class Site(MigrationCase):
         self.cluster.command("user export", USER, self.home.with_name(address(1)) / "Maildir").check_returncode()
         self.old.adopt(address(1))
         self.assertEqual(Pop3(self.old.pop3, address(1)).listing("UIDL"), known)
+        self.migrate(address(1), "--from", f"maildir:{self.home.parent}/%u/Maildir")
+        self.assertEqual(Pop3(self.node.entry["pop3"], address(1)).listing("UIDL"), known)

@@ -11,3 +11,4 @@ Links and clashing names used to fail an account. Once they were passed over or 
 The last is told by the UIDVALIDITY. If both folders have the same one, `--replace` still hides the first one's mail. The account is then `INCOMPLETE`, and the report counts what was hidden.
 
 `user export` dropped stored UIDLs without a word, so POP3 clients would have fetched all again. They now go into `dovecot-uidlist`.
+A pass over a Maildir ignored those fields too, and said `identical`. It now brings them.

@@ -206,18 +206,23 @@ impl<S: MailService> Account<S> {
         }
         if kept != before {
             // Names move only to earlier parts as messages go, so a pass that breaks off drops none.
-            for (part, uidls) in uidls::encode(validity, &kept).into_iter().enumerate() {
-                self.change(Change::KeepUidls {
-                    part: part as u32,
-                    uidls,
-                })
-                .await?;
-            }
+            self.store_uidls(validity, &kept).await?;
         }
         let what = format!(
             "the UIDLs of {missing} messages that POP3 lists and INBOX lacks. If they are new, run this again"
         );
         Ok((missing > 0).then(|| Omitted::Content.of(what)))
+    }
+
+    pub(crate) async fn store_uidls(&self, validity: UidValidity, kept: &Kept) -> Result<()> {
+        for (part, uidls) in uidls::encode(validity, kept).into_iter().enumerate() {
+            self.change(Change::KeepUidls {
+                part: part as u32,
+                uidls,
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     pub async fn kept_uidls(&self, validity: UidValidity) -> Result<Kept> {

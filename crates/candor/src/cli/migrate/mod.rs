@@ -21,7 +21,7 @@ use candor_mail::{Address, ModSeq, Namespace};
 use candor_process::say;
 use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
-use candor_transfer::maildir::MaildirSource;
+use candor_transfer::maildir::{MaildirSource, bring_uidls};
 use candor_transfer::{
     Account, Comparison, Excluded, MigrationPass, Outcome, Progress, Source, Strictness, compare,
 };
@@ -343,6 +343,10 @@ impl Migration {
             let comparison = compare(source, &mut account, &outcome, strictness).await?;
             (outcome, comparison)
         };
+        if let (Origin::Maildir(pattern), false) = (&self.origin, is_dry_run) {
+            let left_out = bring_uidls(entry.maildir(pattern), &account).await?;
+            outcome.left_out.extend(left_out);
+        }
         let left_out = self.extras.bring(entry, &credentials, &account, is_dry_run);
         outcome.left_out.extend(left_out.await?);
         if self.options.is_final && comparison.differences.is_empty() {

@@ -11,17 +11,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use candor_mail::{INBOX, Uid};
-use candor_protocol::MailService;
+use candor_mail::INBOX;
 
-use super::UidList;
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
 use crate::pump::{listed_bytes, off_thread};
-use crate::{Account, Omitted, Unsent};
 use crate::{Error, Listing, Mail, Outcome, Progress, Result, Sink, Source, SourceFolder, pump};
+use crate::{Omitted, Unsent};
 
 const MAX_FILE_NAME_BYTES: usize = 255;
 
@@ -78,31 +76,6 @@ pub fn add_to_inbox(root: &Path, unsent: &Unsent) -> Result<()> {
         File::open(root.join("new"))?.sync_all()
     };
     add().map_err(Error::file::<io::Error>(&path))
-}
-
-/// Gives an exported Maildir the UIDLs that a migration has stored. Dovecot prefers those to its own format.
-pub async fn add_uidls(root: &Path, account: &Account<impl MailService>) -> Result<()> {
-    let (path, draft) = (root.join(UID_LIST), root.join("tmp").join(UID_LIST));
-    let text = fs::read_to_string(&path).map_err(Error::file(&path))?;
-    let list = UidList::parse(&text).map_err(Error::file(&path))?;
-    let kept = account.kept_uidls(list.validity).await?;
-    if kept.is_empty() {
-        return Ok(());
-    }
-    let with_uidl = |line: &str| {
-        let (uid, rest) = line.split_once(' ')?;
-        let uidl = kept.get(&Uid(uid.parse().ok()?))?;
-        Some(format!("{uid} P{uidl} {rest}"))
-    };
-    let lines = text.split_inclusive('\n');
-    let text = String::from_iter(lines.map(|it| with_uidl(it).unwrap_or_else(|| it.into())));
-    let replace = || {
-        fs::write(&draft, text)?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, &path)?;
-        File::open(root)?.sync_all()
-    };
-    replace().map_err(Error::file::<io::Error>(&path))
 }
 
 async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Result<Outcome> {

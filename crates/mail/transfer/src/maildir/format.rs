@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, HashMap};
 use bytes::Bytes;
 use candor_mail::{Flags, SEPARATOR, Uid, UidValidity, canonical_name};
 use candor_protocol::imap::spelling::utf7;
+use candor_protocol::pop3::uidls::{self, Kept};
 
 use crate::source::is_keyword;
 
@@ -95,6 +96,17 @@ impl UidList {
             self.uids.entry(base.trim_ascii_end().into()).or_insert(uid);
         }
     }
+}
+
+/// The `P` fields of a `dovecot-uidlist`.
+pub(super) fn parse_uidls(text: &str) -> Kept {
+    let entry = |line: &str| {
+        let mut fields = line.split_once(" :")?.0.split(' ');
+        let uid = Uid(fields.next()?.parse().ok()?);
+        let name = fields.find_map(|it| it.strip_prefix('P'))?;
+        uidls::is_name(name).then(|| (uid, name.into()))
+    };
+    text.lines().filter_map(entry).collect()
 }
 
 /// The keyword of each letter.

@@ -5,8 +5,10 @@ mod export;
 mod format;
 mod index_log;
 mod source;
+mod uidls;
 
 pub(crate) use directory::{Directory, is_stray_byte};
-pub use export::{add_to_inbox, add_uidls, export};
+pub use export::{add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;
+pub use uidls::{add_uidls, bring_uidls};
