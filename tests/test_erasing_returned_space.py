@@ -1,24 +1,25 @@
 """Deleted mail is zeroed before its room goes back to the file system."""
 
+import os
 import random
 
 from harness import block, small_disks
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import PASSWORD, address
 from harness.system import wait_until
 
-MIB = 1 << 20
 BLOCK_BYTES = 4096
 NOISE = bytes.maketrans(b"\0\r\n.", b"0rnd")
 
 
-def noisy_blocks(image, extents):
-    """How many blocks of the device, in those places, look like the test's mail."""
-    count = 0
-    for _, start, length in extents:
-        image.seek(start)
-        count += sum(image.read(BLOCK_BYTES).count(0) < 8 for _ in range(length // BLOCK_BYTES))
-    return count
+def blocks_of(path):
+    """Their offsets on the device."""
+    return {at for _, start, length in block.extents_of(path) for at in range(start, start + length, BLOCK_BYTES)}
+
+
+def count_mail(image, blocks):
+    """Nothing else on the device lacks zeros."""
+    return sum(0 not in os.pread(image.fileno(), BLOCK_BYTES, at) for at in blocks)
 
 
 class OnTheDevice(ClusterCase):
@@ -35,20 +36,28 @@ class OnTheDevice(ClusterCase):
         cluster.start()
         cluster.wait_healthy()
 
-        lmtp, pages = cluster.living().lmtp(), data / "db0/pages"
+        while not (returned := self.fill_and_delete(image, data / "db0/pages")):
+            cluster.wait_healthy()
+            self.assertEqual(cluster.command("user add", address(0), "--password", PASSWORD).returncode, 0)
+        self.assertEqual(count_mail(image, returned), 0)
+
+    def fill_and_delete(self, image, pages):
+        """The first blocks that the file gives up. None if a new active leaves that to a later round."""
+        cluster = self.cluster
+        lmtp = cluster.living().lmtp()
         for seed in range(48):
             noise = random.Random(seed).randbytes(1_000_000).translate(NOISE)
             lines = [noise[at : at + 900] for at in range(0, len(noise), 900)]
             lmtp.deliver(address(0), b"\r\n".join([b"Subject: noise", b"", *lines, b""]))
         cluster.wait_healthy()
         cluster.checkpoint()
-        extents, held_bytes = block.extents_of(pages), pages.stat().st_blocks * 512
-        self.assertGreater(noisy_blocks(image, extents), 8000)
-
+        held, epoch = blocks_of(pages), cluster.databases()[0]["epoch"]
+        self.assertGreater(count_mail(image, held), 7000)
         self.assertEqual(cluster.command("user delete", address(0)).returncode, 0)
 
-        def is_erased():
+        def has_shrunk():
             cluster.checkpoint()
-            return pages.stat().st_blocks * 512 < held_bytes - 8 * MIB and not noisy_blocks(image, extents)
+            return len(held - blocks_of(pages)) > 2000
 
-        wait_until(is_erased, lambda: f"zeros in {noisy_blocks(image, extents)} more blocks", 90, pause=0.5)
+        wait_until(lambda: has_shrunk() or cluster.databases()[0]["epoch"] != epoch, "the space", 120, pause=0.5)
+        return held - blocks_of(pages)

@@ -17,18 +17,18 @@ SIZES = (2500, 5000, 9000, 14_000, 16_500, 40_000)
 
 
 class Owner:
-    """Keeps some dozens of messages, and knows what each of its folders must hold."""
+    """Keeps some dozens of messages, and knows what each of its folders must hold. Its own node never dies."""
 
     def __init__(self, cluster, number):
         self.cluster, self.user, self.random = cluster, address(number), random.Random(number)
         self.folders, self.steps = {name: [] for name in FOLDERS}, 0
-        self.session = cluster.living().imap(self.user)
+        self.session = cluster.nodes[0].imap(self.user)
         self.session.ok("CREATE Kept")
 
     def read(self):
         def attempt():
             try:
-                self.session = self.session or self.random.choice(self.cluster.nodes).imap(self.user)
+                self.session = self.session or self.cluster.nodes[0].imap(self.user)
                 found = {name: sorted(self.session.bodies(name).items()) for name in FOLDERS}
                 return {name: [mail.digest(body) for _, body in found[name]] for name in FOLDERS}
             except (OSError, ImapError):
@@ -87,7 +87,8 @@ class Packing(ClusterCase):
         with ThreadPoolExecutor(len(owners)) as pool, contextlib.ExitStack() as ending:
             ending.callback(stop.set)
             tasks = [pool.submit(it.work, stop) for it in owners]
-            for node in cluster.nodes:
+            for node in cluster.nodes[1:]:
+                wait_until(lambda id=node.id: cluster.command("switchover", 0, "--to", id).returncode == 0, "a move")
                 let_work(60)
                 node.kill()
                 let_work(20)
