@@ -12,7 +12,7 @@ use crate::block::Span;
 use crate::deleted;
 use crate::handle::{Handle, Harm};
 use crate::open_file::{OpenFile, OpenFiles};
-use crate::sparse::{self, is_sparse};
+use crate::sparse::{self, may_be_sparse};
 use crate::{
     Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath,
     Request, SegmentName, Shortcut,
@@ -282,7 +282,7 @@ impl Disk for FileDisk {
             if matches!(file.kind, FileKind::Pages | FileKind::Log) {
                 open.handle.grow_ahead(offset..span.end_offset());
             }
-            let written = match from.iter().any(|it| is_sparse(file, it)) {
+            let written = match from.iter().any(|it| may_be_sparse(file, it)) {
                 true => sparse::write(&open.handle, file, offset, from),
                 false => open.handle.write(offset, from),
             };

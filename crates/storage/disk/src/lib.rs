@@ -35,7 +35,7 @@ pub use page_cache::ReadPath;
 pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
-pub use sparse::SPARSE_MARK;
+pub use sparse::{SPARSE_MARK, sparse_mark};
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///

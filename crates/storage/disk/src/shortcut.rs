@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::block::Span;
 use crate::handle::MOST_SLICES;
 use crate::open_file::{OpenFile, OpenFiles};
-use crate::sparse::is_sparse;
+use crate::sparse::may_be_sparse;
 use crate::{Buffer, DiskError, FileKind, Operation, Outcome, Request};
 
 /// A descriptor on which one vectored read or write does all that a request asks. The transfer
@@ -26,7 +26,7 @@ impl Shortcut {
                 ref data,
                 sync,
                 file,
-            } if !data.iter().any(|it| is_sparse(file, it)) => (offset, data.len(), sync),
+            } if !data.iter().any(|it| may_be_sparse(file, it)) => (offset, data.len(), sync),
             _ => return None,
         };
         let file = request.file();

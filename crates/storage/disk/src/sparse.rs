@@ -7,13 +7,18 @@ use std::sync::Arc;
 use crate::handle::Handle;
 use crate::{BLOCK_BYTES, Buffer, FileId, FileKind};
 
-/// A buffer is *sparse* if its first block ends with this, and all that follows is zeros.
 pub const SPARSE_MARK: &[u8] = b"the rest of this page is a hole.";
 const PAGE_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 /// Finding them takes about a tenth of a second. Beyond them, only the file's end gets a reserve.
 const MAX_SOUGHT_HOLES: usize = 100_000;
 
-pub(crate) fn is_sparse(file: FileId, buffer: &Buffer) -> bool {
+/// A buffer is *sparse* if its first block ends with this, and all that follows is zeros. It names the
+/// page, which no sender of mail is told: a page of mail must keep its blocks, to be rewritten on a full disk.
+pub fn sparse_mark(page: u64) -> Vec<u8> {
+    [&page.to_le_bytes(), SPARSE_MARK].concat()
+}
+
+pub(crate) fn may_be_sparse(file: FileId, buffer: &Buffer) -> bool {
     let Some((first, rest)) = buffer.split_at_checked(BLOCK_BYTES) else {
         return false;
     };
@@ -31,9 +36,11 @@ pub(crate) fn write(
     from: &[Arc<Buffer>],
 ) -> io::Result<()> {
     let mut holes = Vec::new();
-    for run in from.chunk_by(|a, b| !is_sparse(file, a) && !is_sparse(file, b)) {
+    for run in from.chunk_by(|a, b| !may_be_sparse(file, a) && !may_be_sparse(file, b)) {
         let end = offset + run.iter().map(|it| it.len() as u64).sum::<u64>();
-        let hole = is_sparse(file, &run[0]).then_some(offset + BLOCK_BYTES as u64..end);
+        let is_sparse = may_be_sparse(file, &run[0])
+            && run[0][..BLOCK_BYTES].ends_with(&sparse_mark(offset / PAGE_BYTES));
+        let hole = is_sparse.then_some(offset + BLOCK_BYTES as u64..end);
         // A full disk has no blocks to fill a hole with.
         if hole.clone().is_some_and(|it| handle.is_hole(it)) {
             handle.write(offset, &[Arc::new(Buffer::padded(&run[0][..BLOCK_BYTES]))])?;

@@ -4,7 +4,7 @@
 //! store it sparsely. It counts as allocated, so a free page always has its blocks. The graveyard
 //! lists them in runs: the key has the first page, and the value their number.
 
-use candor_disk::{BLOCK_BYTES, SPARSE_MARK};
+use candor_disk::{BLOCK_BYTES, sparse_mark};
 use candor_store::{PAGE_BYTES, PAYLOAD_BYTES, PageId, ReadPages, WritePages};
 use candor_tree::space::{self, Extent, Usage, erase};
 use candor_tree::{Key, KeyRange, Progress, join};
@@ -39,7 +39,8 @@ pub(crate) fn give_back(pages: &mut dyn WritePages, ascending: &[PageId]) -> Res
     let runs = unless_damaged(spare_runs(pages, ascending))?.unwrap_or_default();
     for page in runs.iter().flat_map(|it| it.pages()) {
         erase::allocate_at(pages, page)?;
-        pages.overwrite(page)?[MARK_END - SPARSE_MARK.len()..MARK_END].copy_from_slice(SPARSE_MARK);
+        let mark = sparse_mark(page.0.into());
+        pages.overwrite(page)?[MARK_END - mark.len()..MARK_END].copy_from_slice(&mark);
     }
     for run in runs {
         records::insert(pages, TREE, &key(run.start), &u64::from(run.length))?;

@@ -1,9 +1,15 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use candor_disk::{BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind, SPARSE_MARK};
+use candor_disk::{BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind, sparse_mark};
 
 const PAGE_BYTES: usize = 4 * BLOCK_BYTES;
+
+fn marked(page: u64) -> Buffer {
+    let (mut buffer, mark) = (Buffer::zeroed(PAGE_BYTES), sparse_mark(page));
+    buffer[BLOCK_BYTES - mark.len()..BLOCK_BYTES].copy_from_slice(&mark);
+    buffer
+}
 
 #[test]
 fn marked_pages_read_back_and_keep_one_block_while_unwritten_ones_get_their_reserve() {
@@ -11,15 +17,16 @@ fn marked_pages_read_back_and_keep_one_block_while_unwritten_ones_get_their_rese
     let disk = FileDisk::open(folder.path()).unwrap();
     let (database, kind) = (DatabaseId(0), FileKind::Pages);
     let file = FileId { database, kind };
-    let mut marked = Buffer::zeroed(PAGE_BYTES);
-    marked[BLOCK_BYTES - SPARSE_MARK.len()..BLOCK_BYTES].copy_from_slice(SPARSE_MARK);
-    let mut only_alike = marked.clone();
-    only_alike[PAGE_BYTES - 1] = 1;
-    let (marked, only_alike) = (Arc::new(marked), Arc::new(only_alike));
+    // Of each four, one has a byte after its mark, and one has another page's mark, as mail may.
+    let sparse_or_alike = |page: u64| {
+        let mut buffer = marked(page + u64::from(page % 4 == 2));
+        buffer[PAGE_BYTES - 1] = page.is_multiple_of(4).into();
+        Arc::new(buffer)
+    };
 
     let offset = 100 * PAGE_BYTES as u64;
-    (disk.write(file, offset, &vec![only_alike.clone(); 100])).unwrap();
-    let pages = Vec::from_iter((0..200).map(|it| [&only_alike, &marked][it % 2].clone()));
+    (disk.write(file, offset, &vec![sparse_or_alike(0); 100])).unwrap();
+    let pages = Vec::from_iter((100..300).map(sparse_or_alike));
     disk.write(file, offset, &pages).unwrap();
     disk.sync(file).unwrap();
     disk.reserve(file, 0..4 * offset).unwrap();
