@@ -4,6 +4,7 @@ import re
 import socket
 import subprocess
 import threading
+import zlib
 from datetime import datetime
 
 from . import mail
@@ -114,7 +115,7 @@ class Relay:
 
     def __init__(self, case, server, meddle=lambda data: data):
         self.server, self.meddle, self.asked, self.answered_bytes = server, meddle, bytearray(), 0
-        self.port = claim_ports()
+        self.port, self.of_connection = claim_ports(), threading.local()
         self.address = f"127.0.0.1:{self.port}"
         self.listener = socket.create_server(("127.0.0.1", self.port))
         case.addCleanup(self.listener.close)
@@ -131,7 +132,11 @@ class Relay:
                 threading.Thread(target=self.carry, args=way, daemon=True).start()
 
     def note(self, data):
-        self.asked += data
+        """After COMPRESS, it records what the client's bytes stand for."""
+        inflater = getattr(self.of_connection, "inflater", None)
+        self.asked += inflater.decompress(data) if inflater else data
+        if not inflater and self.asked.endswith(b" COMPRESS DEFLATE\r\n"):
+            self.of_connection.inflater = zlib.decompressobj(-zlib.MAX_WBITS)
         return data
 
     def pass_on(self, data):
