@@ -5,7 +5,7 @@ import re
 import subprocess
 
 from . import mail
-from .client import SUBJECT, Client
+from .client import SUBJECT, Client, Interrupted
 from .cluster import PASSWORD
 from .dovecot import Dovecot
 from .history import Expunge, Fetch, Listing, Store
@@ -95,6 +95,10 @@ class Collector(Client):
         finally:
             if self.pop3:
                 self.pop3.close()
+
+    def conclude(self, entry, error=None):
+        """A QUIT is recorded twice, and both entries get its error."""
+        super().conclude(entry, error.__cause__ if isinstance(error, Interrupted) else error)
 
     def open(self):
         """Each message's number and subject."""
