@@ -7,6 +7,7 @@ import unittest
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, Node, address
+from harness.events import metrics
 from harness.system import claim_ports, wait_until
 from test_moves import Moves
 
@@ -148,6 +149,41 @@ class Vouching(Moves, ClusterCase):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_online(active)
         self.assertEqual(self.inbox(active)["MESSAGES"], 2)
+
+    def test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk(self):
+        deposed, (holder, emptied), _ = self.begin_with(3)
+        backup = self.etcd.copy_files()
+        # Its links end before the failover, so that no news of that waits in its sockets.
+        self.etcd.kill()
+        deposed.pause()
+        for node in (holder, emptied):
+            wait_until(lambda it=node: not metrics(it)[f'candor_peer_up{{peer="{deposed.id}"}}'], "the link's end")
+        self.etcd.start()
+        wait_until(lambda: self.database(holder)["active"] not in (None, deposed.id), "a failover")
+        self.deliver(holder, "second")
+        holder.kill()
+        emptied.kill()
+        emptied.replace_disk()
+        self.etcd.put_files_back(backup)
+        self.etcd.write_as_another_user(50)
+        deposed.resume()
+        emptied.start()
+        self.assert_waits(deposed, "Too few nodes can confirm")
+        # The holder returns for just long enough to depose it.
+        deposed.pause()
+        holder.start()
+        wait_until(lambda: "every copy must answer" in (self.database(holder).get("reason") or ""), "its copy")
+        self.etcd.kill()
+        deposed.resume()
+        wait_until(lambda: "promised to obey another" in deposed.logged(), "it to step down")
+        holder.kill()
+        # Meanwhile its claim fails, which would have told etcd of the restore.
+        self.assert_waits(deposed, "")
+        self.etcd.start()
+        self.assert_waits(deposed, "every copy must answer")
+        holder.start()
+        self.cluster.wait_healthy()
+        self.assertEqual(self.inbox(deposed)["MESSAGES"], 2)
 
 
 class HalfInOneRack(ClusterCase):

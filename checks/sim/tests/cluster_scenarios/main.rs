@@ -4,6 +4,7 @@ mod archive;
 mod clocks;
 mod converting;
 mod damage;
+mod deposed_actives;
 mod diverged;
 mod failing_disks;
 mod failover;

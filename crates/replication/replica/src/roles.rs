@@ -72,6 +72,12 @@ impl Role {
         if let (Self::Candidate(_) | Self::Active(_), Some(epoch)) = (&self, self.epoch()) {
             cx.notice(Notice::SteppedDown { epoch, reason });
         }
+        // Its own claim is one on an operator's word.
+        if matches!(self, Self::Active(active) if active.may_have_been_replaced(cx))
+            && !matches!(next, Self::Candidate(_))
+        {
+            cx.trusted = false;
+        }
         // A leader may step down because it has seen this copy's claim, before this copy has.
         if !matches!((&self, &next), (Self::Passive(_), Self::Leaderless(_))) {
             cx.coordinator.withdraw();
@@ -256,7 +262,12 @@ impl Role {
                 cx.coordinator.refresh();
                 let reason = "a copy has promised to obey another";
                 match self {
-                    Self::Active(active) if active.is_published() => self.resign(cx, reason),
+                    Self::Active(active) if active.is_published() => {
+                        // That took a later record. If the coordinator lacks it, the next claim is doubted.
+                        let later = active.assignment.version.saturating_add(1);
+                        cx.highest_version = cx.highest_version.max(later);
+                        self.resign(cx, reason);
+                    }
                     // The same answer may meet the next claim, and the one after.
                     _ => self.give_up(cx, reason),
                 }

@@ -218,7 +218,9 @@ impl Active {
 
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
     pub fn hand_over(&mut self, cx: &mut Context, to: NodeId, is_preferred: bool) {
-        if (self.copy_feeds()).any(|(&node, feed)| node == to && feed.keeps_up(cx)) {
+        if (self.copy_feeds()).any(|(&node, feed)| node == to && feed.keeps_up(cx))
+            && !self.may_hide_successor(cx, to)
+        {
             self.handed_over = Some((to, cx.now));
             cx.send(
                 to,

@@ -92,6 +92,24 @@ impl Active {
         }
     }
 
+    /// Whether that passive may have forgotten a successor of this active, and no acker can rule that out.
+    pub(super) fn may_hide_successor(&self, cx: &Context, node: NodeId) -> bool {
+        let feed = self
+            .feeds
+            .get(&node)
+            .filter(|it| it.follower != Default::default());
+        let is_in_new_folder = (feed.zip(self.assignment.members.get(&node)))
+            .is_some_and(|(feed, member)| feed.follower.1 != member.folder);
+        let is_newcomer = (self.ackers.newcomers.iter()).any(|it| it.nodes.contains(&node));
+        (is_in_new_folder || is_newcomer) && self.is_alone(cx)
+    }
+
+    /// Whether a failover must not take this copy's word for the latest mail. More nodes would vote on that.
+    pub fn may_have_been_replaced(&self, cx: &Context) -> bool {
+        !cx.quorum.is_needed()
+            && (self.copy_feeds()).any(|(&node, _)| self.may_hide_successor(cx, node))
+    }
+
     /// The claim with which a newcomer comes to count, on an operator's word.
     pub(super) fn timeline_for_newcomer(&self, cx: &Context) -> Option<Assignment> {
         let newcomers = self.ackers.newcomers.as_ref();

@@ -1,0 +1,102 @@
+//! Among three nodes, the coordinator has forgotten a failover unseen, and so has one passive, with
+//! its folder. Only the other passive, which is down, has the later mail.
+
+use super::*;
+
+type Event = fn(&mut Cluster, [NodeId; 3]);
+
+/// The deposed active waits beside the new folder. The `event` must not end that wait.
+fn keeps_the_later_mail(event: Event) {
+    keeps_the_later_mail_after(|_, _| {}, event);
+}
+
+fn keeps_the_later_mail_after(before_new_folder: Event, event: Event) {
+    let script = |cluster: &mut Cluster, nodes @ [old, holder, emptied]: [NodeId; 3]| {
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        assert_delivers_within(cluster, holder, 4 * SECOND);
+        cluster.kill(holder);
+        cluster.replace_folder(emptied);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        before_new_folder(cluster, nodes);
+        cluster.start(emptied);
+        cluster.run_for(5 * SECOND);
+        event(cluster, nodes);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    };
+    (0..2).for_each(|seed| scenario_of(seed, script));
+}
+
+#[test]
+fn the_wait_outlasts_a_pause_of_the_deposed_active() {
+    keeps_the_later_mail(|cluster, [old, ..]| {
+        cluster.pause(old);
+        cluster.run_for(3 * SECOND);
+        cluster.resume(old);
+    });
+}
+
+#[test]
+fn the_wait_outlasts_an_order_to_step_down() {
+    keeps_the_later_mail(|cluster, [old, ..]| cluster.step_down(old));
+}
+
+#[test]
+fn the_wait_outlasts_a_switchover() {
+    keeps_the_later_mail(|cluster, [.., emptied]| cluster.switch_over(emptied));
+}
+
+#[test]
+fn the_wait_outlasts_a_restart_of_either_node() {
+    keeps_the_later_mail(|cluster, [old, _, emptied]| {
+        for node in [emptied, old] {
+            cluster.kill(node);
+            cluster.start(node);
+            cluster.run_for(4 * SECOND);
+        }
+    });
+}
+
+#[test]
+fn the_wait_outlasts_a_clean_stop_of_the_deposed_active() {
+    keeps_the_later_mail(|cluster, [old, ..]| {
+        cluster.terminate(old);
+        cluster.start(old);
+    });
+}
+
+#[test]
+fn the_wait_outlasts_a_brief_return_of_the_holder() {
+    keeps_the_later_mail(|cluster, [_, holder, _]| {
+        let epoch = cluster.assignment().epoch;
+        cluster.start(holder);
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().epoch > epoch));
+        cluster.kill(holder);
+    });
+}
+
+fn depose_and_die(cluster: &mut Cluster, [old, holder, _]: [NodeId; 3]) {
+    cluster.start(holder);
+    let is_deposed = |it: &Cluster| it.replica(old).leader() != Some(old);
+    assert!(cluster.run_until(8 * SECOND, is_deposed));
+    cluster.isolate(holder);
+    cluster.kill(holder);
+    cluster.run_for(3 * SECOND);
+    cluster.heal_network();
+}
+
+#[test]
+fn the_wait_outlasts_a_holder_that_only_deposes_the_active_and_dies() {
+    keeps_the_later_mail(depose_and_die);
+}
+
+#[test]
+fn it_waits_too_if_that_was_before_the_new_folder_came() {
+    keeps_the_later_mail_after(depose_and_die, |_, _| {});
+}

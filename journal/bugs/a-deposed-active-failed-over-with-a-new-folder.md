@@ -1,0 +1,23 @@
+# A deposed active failed over with a new folder
+
+Among three nodes, the active is cut off and replaced. Then etcd goes back unseen to before that, one passive gets an empty disk, and the other, the *holder* of the later mail, is down.
+That harms two of four, so it is beyond the fault model. But the manual did not list it among what the votes do not cover, and the old active rightly waits: it does not count the new folder.
+
+That doubt lived only in its role. Any activation ended it, since the old active had kept running, and so was trusted to vouch for the holder. The later mail was then set aside.
+
+| What ended the role | Fix |
+|---|---|
+| The holder came back, and the new folder claimed before the holder had answered | Either candidate gives a third copy that is up 2 s. That was the first fix, and left the rows below |
+| The active handed over to the new folder, as it would for a lying or slow disk | It hands over to no passive that may hide a successor |
+| The holder deposed it, and died before a claim could record the doubt | An active that loses its role while it waits beside a new folder is no longer trusted, as if it had restarted |
+| The same, before the new folder came | "I have promised another" proves that a later record existed. The active raises the version that it has seen, so a claim on the old record is doubted |
+
+Reading the first fix found the other rows. Five of the eight scenarios in `cluster_scenarios/deposed_actives.rs` forked the log.
+`test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk` shows the third row on real nodes, which opened epoch 2 twice. The model has none of this.
+
+**Wrong guesses.** That SIGTERM or `candor switchover` would show it on real nodes, as they do in the simulator. A real node hands over at a stop only with two ackers, and the command
+was refused for the waiting database.
+
+**Price.** If the holder is really lost and etcd has only restarted, a database whose active lost its role in that wait needs `force-activate`, where it used to go on.
+
+**Left.** The raised version is in memory. A restart makes the copy untrusted instead, which is no help if the emptied passive was its only acker: the manual lists that case.
