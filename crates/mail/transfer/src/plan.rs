@@ -12,6 +12,7 @@
 //! \* Only if the operator allows it. Otherwise it is a clash.
 //!
 //! A folder that the source's survey passes over stays as it is. After the cut-over, so does one that it lacks.
+//! If another of the source's folders could be mistaken for it, that is a clash.
 
 use std::collections::BTreeMap;
 
@@ -72,6 +73,18 @@ pub(crate) fn plan(
         }
         last.phase != Phase::Whole
     });
+    for (source, here) in &pairs {
+        if here
+            .as_ref()
+            .is_some_and(|it| may_be_mistaken(survey, source, it, own.iter().chain(&deletions)))
+        {
+            clashes.push(format!(
+                "folder {:?} may be the copy of the source's {:?}, or of a folder of that name which is left out \
+                 (let the pass read both, or rename the former at the source)",
+                source.name, source.source_name
+            ));
+        }
+    }
     let (kept, deletions): (Vec<_>, Vec<_>) =
         (deletions.into_iter()).partition(|here| keeps_all && !is_discarded(here));
     // Its folders would stay under their old names, and all come again under the new ones.
@@ -130,6 +143,28 @@ pub(crate) fn plan(
         }),
         false => Err(Error::Clashes(clashes)),
     }
+}
+
+/// Whether `here` may be the copy of a namesake that is passed over, though it has the UIDVALIDITY of `source`.
+fn may_be_mistaken<'a>(
+    survey: &Survey,
+    source: &SourceFolder,
+    here: &FolderOrigin,
+    unpaired: impl Iterator<Item = &'a FolderOrigin>,
+) -> bool {
+    let validity = source.uid_validity;
+    let name = shared_name(&source.name, validity);
+    // The true INBOX is always read, and keeps its name.
+    let is_in_doubt = source.name != INBOX && survey.is_silent_on(name);
+    if !is_in_doubt || here.transfer.is_none() || source_validity(here) != validity {
+        return false;
+    }
+    let namesakes = unpaired.filter(|it| {
+        it.transfer.is_some() && shared_name(&it.folder.name, source_validity(it)) == name
+    });
+    let validities = Vec::from_iter(namesakes.map(source_validity));
+    // If an unreadable one has no other copy here, nothing tells its UIDVALIDITY.
+    validities.contains(&validity) || (validities.is_empty() && survey.unreadable.contains(name))
 }
 
 /// An earlier pass was allowed to empty it.

@@ -40,6 +40,8 @@ pub struct Survey {
     pub excluded: Excluded,
     /// Folders that the source may have, with others under them, though they are not listed. In Candor's form.
     pub passed_over: BTreeSet<String>,
+    /// Those of them that the operator has not excluded.
+    pub unreadable: BTreeSet<String>,
 }
 
 impl Survey {
@@ -75,7 +77,12 @@ impl Survey {
         mended
     }
 
-    pub(crate) fn pass_over(&mut self, name: &str, omission: Omission) {
+    pub(crate) fn note_unreadable(&mut self, name: &str, omission: Omission) {
+        self.unreadable.insert(fitted_name(name));
+        self.pass_over(name, omission);
+    }
+
+    fn pass_over(&mut self, name: &str, omission: Omission) {
         self.left_out.insert(omission);
         self.passed_over.insert(fitted_name(name));
     }

@@ -88,7 +88,7 @@ impl ImapSource {
                     let what = format!(
                         "folder {source_name:?}, as {refused}. If it is none, --exclude it"
                     );
-                    survey.pass_over(&name, Omitted::Content.of(what));
+                    survey.note_unreadable(&name, Omitted::Content.of(what));
                     continue;
                 }
                 opened => opened,

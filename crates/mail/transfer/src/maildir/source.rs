@@ -156,7 +156,7 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
             let what = format!(
                 "{place:?}, which has neither cur nor new. If it is no folder, --exclude it"
             );
-            survey.pass_over(&name, Omitted::Content.of(what));
+            survey.note_unreadable(&name, Omitted::Content.of(what));
         }
     }
     if survey.folders.is_empty() {
@@ -176,7 +176,7 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
 }
 
 fn leave_out(survey: &mut Survey, name: &str, why: Error) {
-    survey.pass_over(
+    survey.note_unreadable(
         name,
         Omitted::Content.of(format!("folder {name:?}, as {why}")),
     );

@@ -9,21 +9,21 @@ use candor_transfer::Excluded;
 use super::*;
 
 /// INBOX and Old, with a message each.
-struct Maildir(tempfile::TempDir);
+pub struct Maildir(tempfile::TempDir);
 
 impl Maildir {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let maildir = Self(tempfile::tempdir().unwrap());
         maildir.put("cur/1.a:2,", b"one\n");
         maildir.put(".Old/cur/2.b:2,", b"two\n");
         maildir
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    fn put(&self, name: &str, content: &[u8]) {
+    pub fn put(&self, name: &str, content: &[u8]) {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         fs::write(self.path(name), content).unwrap();
     }
@@ -36,7 +36,7 @@ impl Maildir {
         file.set_modified(date).unwrap();
     }
 
-    fn source(&self) -> MaildirSource {
+    pub fn source(&self) -> MaildirSource {
         MaildirSource::new(self.path(""))
     }
 

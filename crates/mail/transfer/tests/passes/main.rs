@@ -2,6 +2,7 @@
 
 mod cut_over;
 mod maildirs;
+mod namesakes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
