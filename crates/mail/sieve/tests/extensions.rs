@@ -201,3 +201,28 @@ fn an_escape_from_another_dialect_does_not_match_its_letter() {
     let script = r#"if header :regex "s" "\\r|\\n|\\t|\\d+" { discard; }"#;
     assert!(run(&[script], "S: rent is due").unwrap().keep.is_some());
 }
+
+#[test]
+fn a_date_has_its_zone_without_seconds_and_an_impossible_day_is_no_date() {
+    let script = r#"if date :originalzone :matches "date" "iso8601" "*" { fileinto "${0}"; }
+        else { fileinto "none"; }"#;
+    let cases = [
+        ("1 Feb 2027 10:00 EST", "2027-02-01T10:00:00-05:00"),
+        ("31 Feb 2027 10:00:00 +0000", "none"),
+        ("29 Feb 2028 10:00 -0000", "2028-02-29T10:00:00Z"),
+        // It was a Monday.
+        ("Fri, 1 Feb 27 10:00 GMT", "2027-02-01T10:00:00Z"),
+        (
+            "1 Feb 2027\r\n\t10:00:00 +0100 (CET) ",
+            "2027-02-01T10:00:00+01:00",
+        ),
+        ("31 Dec 2016 23:59:60 +0000", "2016-12-31T23:59:59Z"),
+        ("1 Feb 2027 10:00:00", "none"),
+        ("31 Dec 9999 23:59:59 -2359", "none"),
+    ];
+    let read = |date| run(&[script], &format!("Date: {date}\r\n")).unwrap();
+    assert_eq!(
+        cases.map(|it| read(it.0).filings[0].folder.clone()),
+        cases.map(|it| it.1)
+    );
+}
