@@ -10,6 +10,7 @@ mod lost_timeline;
 mod many_packs;
 mod rig;
 mod rules;
+mod steps;
 mod times;
 
 use std::sync::atomic::Ordering;

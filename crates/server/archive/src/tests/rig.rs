@@ -155,6 +155,13 @@ impl Lone {
         });
     }
 
+    pub fn fill_at(&self, time: UnixMs, page: PageId, byte: u8) {
+        self.run(|store| {
+            store.set_time(Some(time.0));
+            store.write(JOB, |job| job.overwrite(page).map(|it| it.fill(byte)))
+        });
+    }
+
     pub fn lead(&self, epoch: Epoch) {
         self.run(|store| {
             store.follow();
