@@ -432,3 +432,40 @@ These ran on d3d00ec2, in the release build of a fresh clone. Only documents hav
 **The failure** is `cluster` seed 2134129323: "a chore is stuck". A trace shows node 0's verification waiting for its log to reach the position that it was given.
 The simulator gives the copy's own end of log, of which 2,864 uncommitted bytes were then cut. The admin API gives the active's applied position, which is never cut.
 So the fault is the simulator's. That run's last checks did not happen. Its `start_chore` was mended later, and the seed then passed.
+
+## Check 8
+
+The list now has 141 promises. This check ran in release builds without LTO, on one overloaded machine (a load of 100 to 175 on 32 cores), in half an hour.
+*Fixed* is 7594d458 with the fix of the deposed active below. Commits after 56695b6a were not checked. Each roll began on the real ec6ae22c.
+
+| What ran | On | Result |
+|---|---|---|
+| Two soaks of 1.5 minutes, from seed 10820001 | 7cc46a04 | 63 faults, 93,426 requests, no violation. The longest outage was 8.5 s, and 0.8 s with one faulty node |
+| `test_features_under_faults.Roll`, seed 1082001 | 7cc46a04 | 24,567 requests, no violation and no untrue event |
+| `test_features_under_faults.NewCluster`, seeds 1082003 to 7 | fixed | Four runs had 58,310 requests, no violation and no untrue event. One broke off: see below |
+| 53 tests on seed 1082010: mail, syncing, growth, POP3, restores and vouching under faults, `test_etcd`, `test_vouching`, and the six-node roll | fixed | 661,946 requests, no violation |
+| From seed 1082030000: 760 of `cluster`, 480 of `forced`, 600 of `moving`, 1,000 of `growth`. All 290 scenarios | fixed | No failure |
+| Four soaks of a minute, from seed 10820101 | 56695b6a | 121 faults, 179,814 requests, no violation. The longest outage was 9.7 s, and 1.1 s with one faulty node |
+| `NewCluster`, seeds 1082008 and 9, and `Roll`, seed 1082011 | 56695b6a | 42,788 requests, no violation and no untrue event |
+
+Each run of the features ended with 193 to 250 messages seen in shared pages and 45 to 429 returned pages, and had 130 to 167 shared commits of COPY or MOVE.
+Nothing from outside shows that APPENDs shared one, or that a given crash met a step of packing. Those runs have no lying disk, and the soaks do not look for packing.
+
+**Found:**
+
+- 99 was broken: [a deposed active failed over with a new folder](bugs/a-deposed-active-failed-over-with-a-new-folder.md). Reading found it, and it is fixed.
+- The POP3 client of the tests recorded a QUIT that a fault cut off as an error that cannot be retried. That is mended.
+- A node without TLS ends on SIGHUP. One ended while it was paused in seed 1082004, just as the checker's shell ended, which was then seen to send that signal to a stopped process.
+
+Reading the shared commits of APPEND, COPY and MOVE, and the detector's new votes, found nothing.
+
+The records bear on 1 to 5, 11 to 15, 18 to 21, 23, 24, 32, 37, 38, 66, 97, 99, 113, 120, 123, 125, 126, 132, 136 and 137. The other promises from 125 on were not checked.
+
+**Weaker than at ec6ae22c:**
+
+| # | What changed | Do users gain? |
+|--:|---|---|
+| 13 | If a connection ends, any pipelined APPEND, COPY or MOVE without an answer may have been made | Yes. They share a commit |
+| 102 | The end of an expunged message can stay five minutes longer | Yes. Mail takes less room |
+| 7 | One page that no source has can cost the ends of 64 messages, and one leaf those in about 250 pages | The same |
+| 33 | Two forcings that etcd has forgotten, and an active that loses its role beside a new folder, wait for an operator | Yes. Going on could set the later mail aside |
