@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_mail::Refusal;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::Settings;
+use super::compression_limit::CompressionPermit;
 use super::deflate::Compressible;
 use super::input::{Input, LOOKAHEAD_BYTES, Line, Waiting};
 use super::outcome::Failure;
@@ -123,7 +123,7 @@ impl<T: Transport> Connection<T> {
         self.stream.start_tls().await.map_err(|_| Failure::Broken)
     }
 
-    pub fn admit_to_compression(&self) -> Result<OwnedSemaphorePermit, Failure> {
+    pub fn admit_to_compression(&self) -> Result<CompressionPermit, Failure> {
         if self.stream.is_compressed() {
             return Err(Failure::No("COMPRESSIONACTIVE", "DEFLATE is on already"));
         }
@@ -132,7 +132,7 @@ impl<T: Transport> Connection<T> {
     }
 
     /// Sends the last words that are not compressed.
-    pub async fn compress(&mut self, permit: OwnedSemaphorePermit) -> Result<(), Failure> {
+    pub async fn compress(&mut self, permit: CompressionPermit) -> Result<(), Failure> {
         self.send().await?;
         self.stream.start(self.input.take_waiting(), permit);
         Ok(())

@@ -6,7 +6,6 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,13 +16,11 @@ use miniz_oxide::deflate::core::{
 use miniz_oxide::inflate::stream::{InflateState, inflate};
 use miniz_oxide::{DataFormat, MZError, MZFlush, MZStatus};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::poll_proceed;
 
+use super::compression_limit::CompressionPermit;
 use crate::{Tls, Transport};
 
-/// Each keeps the 32 KiB of its client's window, and the inflater's tables.
-const MAX_SESSIONS: usize = 4096;
 const WRITE_BYTES: usize = 32 * 1024;
 const READ_BYTES: usize = 16 * 1024;
 /// Less would hardly shrink.
@@ -41,33 +38,29 @@ thread_local! {
     )));
 }
 
-/// Limits how many of a node's sessions compress. Clones share one count.
-#[derive(Clone, Debug)]
-pub struct CompressionLimit(Arc<Semaphore>);
-
-impl CompressionLimit {
-    pub fn new(sessions: usize) -> Self {
-        Self(Arc::new(Semaphore::new(sessions)))
+fn encode(text: &[u8], permit: &CompressionPermit) -> io::Result<Vec<u8>> {
+    if text.len() < LEAST_COMPRESSED_BYTES || !permit.has_budget() {
+        return store(text);
     }
-
-    pub(super) fn admit(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_owned().ok()
-    }
+    let blocks = compress(text)?;
+    permit.charge(text.len(), blocks.len());
+    Ok(blocks)
 }
 
-impl Default for CompressionLimit {
-    fn default() -> Self {
-        Self::new(MAX_SESSIONS)
-    }
+/// The text as it is, in a stored block (RFC 1951, section 3.2.4).
+fn store(text: &[u8]) -> io::Result<Vec<u8>> {
+    let length = u16::try_from(text.len()).map_err(io::Error::other)?;
+    Ok([
+        &[0],
+        &length.to_le_bytes()[..],
+        &(!length).to_le_bytes(),
+        text,
+    ]
+    .concat())
 }
 
 /// Whole blocks that refer to nothing before them, and end on a byte's boundary.
 fn compress(text: &[u8]) -> io::Result<Vec<u8>> {
-    if text.len() < LEAST_COMPRESSED_BYTES {
-        // A stored block (RFC 1951, section 3.2.4).
-        let length = text.len() as u8;
-        return Ok([&[0, length, 0, !length, !0], text].concat());
-    }
     let mut blocks = Vec::new();
     let outcome = COMPRESSOR.with_borrow_mut(|compressor| {
         compressor.reset();
@@ -89,7 +82,7 @@ struct State {
     bytes_without_output: usize,
     /// Work that has yet to be taken from the task's budget.
     uncharged_bytes: usize,
-    _permit: OwnedSemaphorePermit,
+    permit: CompressionPermit,
 }
 
 impl State {
@@ -136,14 +129,14 @@ impl<T> Compressible<T> {
     }
 
     /// `unread` came behind the command, and so is compressed.
-    pub fn start(&mut self, unread: Bytes, permit: OwnedSemaphorePermit) {
+    pub fn start(&mut self, unread: Bytes, permit: CompressionPermit) {
         self.state = Some(Box::new(State {
             inflater: InflateState::new_boxed(DataFormat::Raw),
             unread,
             unsent: Bytes::new(),
             bytes_without_output: 0,
             uncharged_bytes: 0,
-            _permit: permit,
+            permit,
         }));
     }
 }
@@ -212,7 +205,7 @@ impl<T: Transport> AsyncWrite for Compressible<T> {
         for slice in slices {
             text.extend_from_slice(&slice[..slice.len().min(WRITE_BYTES - text.len())]);
         }
-        state.unsent = compress(&text)?.into();
+        state.unsent = encode(&text, &state.permit)?.into();
         state.uncharged_bytes += text.len();
         Poll::Ready(Ok(text.len()))
     }
@@ -261,7 +254,7 @@ impl<T: Transport> Transport for Compressible<T> {
             return self.stream.probe(line).await;
         }
         self.flush().await?;
-        self.stream.probe(&compress(line)?).await
+        self.stream.probe(&store(line)?).await
     }
 
     fn probe_silently(&mut self) -> impl Future<Output = io::Result<()>> + Send {
@@ -270,5 +263,31 @@ impl<T: Transport> Transport for Compressible<T> {
 
     fn start_tls(&mut self) -> impl Future<Output = io::Result<()>> + Send {
         self.stream.start_tls()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use miniz_oxide::inflate::decompress_to_vec;
+
+    use super::*;
+    use crate::imap::CompressionLimit;
+
+    #[tokio::test(start_paused = true)]
+    async fn sessions_share_a_budget_beyond_which_text_goes_out_whole_and_uncompressed() {
+        let limit = CompressionLimit::default();
+        let (first, second) = (limit.admit().unwrap(), limit.admit().unwrap());
+        let squares = (0u64..).flat_map(|it| (it * it).to_string().into_bytes());
+        let text: Vec<u8> = squares.take(WRITE_BYTES).collect();
+        let mut writes: Vec<_> = (0..200).map(|_| encode(&text, &first).unwrap()).collect();
+        writes.push(encode(&text, &second).unwrap());
+        tokio::time::advance(Duration::from_millis(100)).await;
+        writes.push(encode(&text, &second).unwrap());
+
+        let has_shrunk = [0, 50, 199, 200, 201].map(|it| writes[it].len() < text.len());
+        assert_eq!(has_shrunk, [true, true, false, false, true]);
+        let last_block = [1, 0, 0, 0xff, 0xff];
+        let stream = [&writes.concat()[..], &last_block].concat();
+        assert!(decompress_to_vec(&stream).unwrap() == text.repeat(writes.len()));
     }
 }

@@ -7,6 +7,7 @@
 
 mod capability;
 mod commands;
+mod compression_limit;
 mod connection;
 mod content;
 mod decoded;
@@ -43,8 +44,8 @@ use std::time::Duration;
 
 use crate::intake::Budget;
 use crate::{Login, Push, Transport};
+pub use compression_limit::CompressionLimit;
 use connection::Connection;
-pub use deflate::CompressionLimit;
 pub use grants::Grants;
 pub use outflow::Outflow;
 pub use search_budget::SearchBudget;

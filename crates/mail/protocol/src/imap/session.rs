@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 
 use candor_events::timings;
 use candor_mail::MAX_BATCH_BYTES;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::commands::{
     append, copy, expunge, fetch, folders, id, idle, list, login, quota, search, select, status,
     store,
 };
+use super::compression_limit::CompressionPermit;
 use super::connection::{Connection, Frame, Limits};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
@@ -41,7 +41,7 @@ pub struct Session<T, S, L> {
     /// The handshake follows the tagged OK.
     is_starting_tls: bool,
     /// So does compression.
-    compression_permit: Option<OwnedSemaphorePermit>,
+    compression_permit: Option<CompressionPermit>,
 }
 
 impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
