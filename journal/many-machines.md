@@ -11,4 +11,4 @@ The only runs on separate machines had three servers, where every client's node 
    thin out? Do a cold start, the import and a lost rack keep their times under load? The first size that fails ends the series.
 3. Sixteen again, with 8 cores each. The first try ran out of open files, and its machines' own round trips had a tail of over 50 ms.
    Does that floor fall with spare cores, and does the fleet then hold through a lost rack?
-4. Six again, briefly: after the detector's and the links' changes, how long do a pause and a starved processor take to notice?
+4. Six again, briefly: after the detector's and the links' changes, how long do a pause and a starved processor take to notice? And what gives at twice the rate?
