@@ -87,7 +87,7 @@ class Packing(ClusterCase):
         with ThreadPoolExecutor(len(owners)) as pool, contextlib.ExitStack() as ending:
             ending.callback(stop.set)
             tasks = [pool.submit(it.work, stop) for it in owners]
-            for node in cluster.nodes[1:]:
+            for node in map(cluster.node, (2, 3, 2)):
                 wait_until(lambda id=node.id: cluster.command("switchover", 0, "--to", id).returncode == 0, "a move")
                 let_work(60)
                 node.kill()
