@@ -5,8 +5,9 @@ import random
 
 from harness import block, small_disks
 from harness.case import ClusterCase
-from harness.cluster import PASSWORD, address
+from harness.cluster import address
 from harness.system import wait_until
+from test_returned_space import start_led_from_memory
 
 BLOCK_BYTES = 4096
 NOISE = bytes.maketrans(b"\0\r\n.", b"0rnd")
@@ -25,39 +26,29 @@ def count_mail(image, blocks):
 class OnTheDevice(ClusterCase):
     def test_a_deleted_accounts_mail_is_not_left_in_the_file_systems_free_blocks(self):
         block.own_mounts()
-        cluster = self.new_cluster(databases=1, users=1)
-        data, path = cluster.dir / "node1/data", self.folder / "disk.img"
+        cluster = self.new_cluster(databases=1, users=1, return_space=True)
+        data, path = cluster.dir / "node2/data", self.folder / "disk.img"
         data.mkdir(parents=True)
         block.make_image(path, "ext4")
         small_disks.run("mount", "-o", "loop", path, data)
         self.addCleanup(small_disks.run, "umount", "-l", data)
         image = self.enterContext(open(path, "rb", buffering=0))
         path.unlink()
-        cluster.start()
-        cluster.wait_healthy()
+        start_led_from_memory(self, cluster)
 
-        while not (returned := self.fill_and_delete(image, data / "db0/pages")):
-            cluster.wait_healthy()
-            self.assertEqual(cluster.command("user add", address(0), "--password", PASSWORD).returncode, 0)
-        self.assertEqual(count_mail(image, returned), 0)
-
-    def fill_and_delete(self, image, pages):
-        """The first blocks that the file gives up. None if a new active leaves that to a later round."""
-        cluster = self.cluster
-        lmtp = cluster.living().lmtp()
+        lmtp, pages = cluster.living().lmtp(), data / "db0/pages"
         for seed in range(48):
             noise = random.Random(seed).randbytes(1_000_000).translate(NOISE)
             lines = [noise[at : at + 900] for at in range(0, len(noise), 900)]
             lmtp.deliver(address(0), b"\r\n".join([b"Subject: noise", b"", *lines, b""]))
         cluster.wait_healthy()
         cluster.checkpoint()
-        held, epoch = blocks_of(pages), cluster.databases()[0]["epoch"]
+        held = blocks_of(pages)
         self.assertGreater(count_mail(image, held), 7000)
         self.assertEqual(cluster.command("user delete", address(0)).returncode, 0)
 
-        def has_shrunk():
+        def is_erased():
             cluster.checkpoint()
-            return len(held - blocks_of(pages)) > 2000
+            return len(held - blocks_of(pages)) > 2048 and not count_mail(image, held)
 
-        wait_until(lambda: has_shrunk() or cluster.databases()[0]["epoch"] != epoch, "the space", 120, pause=0.5)
-        return held - blocks_of(pages)
+        wait_until(is_erased, lambda: f"holes, and zeros in {count_mail(image, held)} more blocks", 90, pause=0.5)

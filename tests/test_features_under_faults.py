@@ -140,7 +140,7 @@ class Features(Upsets):
 
 class NewCluster(Features, FaultCase):
     def prepare(self):
-        self.start(databases=1, users=12, cache_mib=4).wait_healthy()
+        self.start(databases=1, users=12, cache_mib=4, return_space=True).wait_healthy()
         return SkewedLoad(self.cluster)
 
     def test_no_mail_is_lost_and_no_event_is_untrue(self):
@@ -178,7 +178,8 @@ class Roll(Features, Steps, FaultCase):
         self.finish()
         for port, node in enumerate(self.cluster.nodes, claim_ports()):
             node.entry["pop3"], config = f"127.0.0.1:{port}", Path(node.entry["config"])
-            config.write_text(config.read_text().replace("[listen]", f'[listen]\npop3 = "{node.entry["pop3"]}"'))
+            added = f'return_space = true\n[listen]\npop3 = "{node.entry["pop3"]}"'
+            config.write_text(config.read_text().replace("[listen]", added))
         self.crash_all(self.active_of(0))
         self.recover()
         self.start_pop3()

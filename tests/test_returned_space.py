@@ -1,8 +1,8 @@
-"""The room of deleted mail goes back to the file system."""
+"""With `return_space`, the room of deleted mail goes back to the file system."""
 
-from harness import mail
+from harness import mail, small_disks
 from harness.case import ClusterCase
-from harness.cluster import PASSWORD, Cluster, address, candor
+from harness.cluster import Cluster, address, candor
 from harness.system import wait_until
 
 GONE, KEPT = address(0), address(1)
@@ -18,6 +18,14 @@ def held_mib(node):
     return page_file(node).stat().st_blocks * 512 / MIB
 
 
+def start_led_from_memory(case, cluster):
+    """A busy disk would move the active, and a new one puts an erasure off. So node 1 leads from tmpfs."""
+    small_disks.mount(case, cluster, [4096])
+    cluster.start()
+    cluster.wait_healthy()
+    case.assertEqual(cluster.active_on(cluster.node(1)), {0})
+
+
 class Space(ClusterCase):
     def deliver(self, user, count, size):
         lmtp = self.cluster.living().lmtp()
@@ -30,34 +38,44 @@ class Space(ClusterCase):
         bodies = self.cluster.living().imap(KEPT).bodies()
         self.assertEqual([mail.digest(mail.without_trace(bodies[uid])) for uid in sorted(bodies)], self.sent[KEPT])
 
-    def most_held_mib(self):
-        self.cluster.checkpoint()
-        return max(map(held_mib, self.cluster.nodes))
-
-    def fill_and_delete(self):
-        """What a file held before. None if the active changed, which leaves the rest to a round in 15 minutes."""
-        for _ in range(16):
-            self.deliver(GONE, 4, 1_000_000)
-            self.deliver(KEPT, 5, 5000)
-        full_mib, epoch = self.most_held_mib(), self.cluster.databases()[0]["epoch"]
-
+    def await_held(self, nodes, most_mib):
         def has_shrunk():
-            return self.most_held_mib() < full_mib - 24
+            self.cluster.checkpoint()
+            return all(held_mib(node) < most_mib for node in nodes)
 
+        wait_until(has_shrunk, lambda: f"{most_mib} MiB, not {[held_mib(it) for it in nodes]}", 120)
+
+    def test_by_default_a_file_keeps_its_room(self):
+        start_led_from_memory(self, self.new_cluster(databases=1, users=1))
+        self.sent, node = {GONE: []}, self.cluster.node(1)
+        self.deliver(GONE, 48, 1_000_000)
         self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
-        wait_until(lambda: has_shrunk() or self.cluster.databases()[0]["epoch"] != epoch, "the space", 120, pause=1)
-        return full_mib if has_shrunk() else None
+
+        def is_erased():
+            self.cluster.checkpoint()
+            pages = page_file(node).read_bytes()
+            return len(pages) - pages.count(0) < MIB
+
+        wait_until(is_erased, "the mail to be erased", 120, pause=1)
+        self.assertGreaterEqual(held_mib(node), page_file(node).stat().st_size / MIB)
+        self.assertEqual(page_file(node).read_bytes().count(b"this page is a hole"), 0)
 
     def test_returned_pages_outlast_a_restart_a_repair_a_seed_and_a_restore(self):
         archive = f"file://{self.folder}/archive"
-        self.start(databases=1, users=2, archive=archive).wait_healthy()
+        start_led_from_memory(self, self.new_cluster(databases=1, users=2, archive=archive, return_space=True))
         self.sent = {GONE: [], KEPT: []}
-        restarted, seeded, _ = self.cluster.nodes
-        while (full_mib := self.fill_and_delete()) is None:
-            self.cluster.wait_healthy()
-            self.assertEqual(self.cluster.command("user add", GONE, "--password", PASSWORD).returncode, 0)
-        length = page_file(seeded).stat().st_size
+        nodes = _, restarted, seeded = self.cluster.nodes
+        for _ in range(16):
+            self.deliver(GONE, 4, 1_000_000)
+            self.deliver(KEPT, 5, 5000)
+        self.cluster.checkpoint()
+        full_mib, length = max(map(held_mib, nodes)), page_file(seeded).stat().st_size
 
+        self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
+        self.await_held(nodes, full_mib - 24)
+
+        self.cluster.wait_healthy()
+        self.cluster.switch_over(0, restarted)
         restarted.kill()
         with open(page_file(restarted), "r+b") as pages:
             pages.seek(pages.read().index(b"this page is a hole") // PAGE_BYTES * PAGE_BYTES + 9000)
@@ -69,7 +87,7 @@ class Space(ClusterCase):
         seeded.start()
         self.cluster.wait_healthy()
         self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
-        wait_until(lambda: self.most_held_mib() < full_mib - 16, "the holes on every copy")
+        self.await_held(nodes, full_mib - 16)
 
         self.deliver(KEPT, 30, 1_000_000)
         self.assert_kept()

@@ -157,6 +157,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             data_dir: options.data_dir.join(format!("node{node}")),
             cache_mib: DEFAULT_CACHE_MIB,
             faulty_disks: false,
+            return_space: false,
             allow_unconfirmed_reads: options.allow_unconfirmed_reads,
             listen: Listen {
                 sieve: Some(SocketAddr::new(host.listen.imap.ip(), sieve_port)),

@@ -89,6 +89,10 @@ pub struct Options {
     // Sets `Config::faulty_disks` on each node, which says why it is off and when to use it.
     #[arg(long)]
     pub faulty_disks: bool,
+    /// Give free space back to the file system. Mail waits longer meanwhile
+    // Sets `Config::return_space` on each node, which says why it is off and when to use it.
+    #[arg(long)]
+    pub return_space: bool,
     #[command(flatten)]
     pub fleet: FleetSettings,
     #[command(flatten)]

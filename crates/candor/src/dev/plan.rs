@@ -100,6 +100,7 @@ impl Plan {
             data_dir: node_folder(dir, node).join("data"),
             cache_mib: options.cache_mib,
             faulty_disks: options.faulty_disks,
+            return_space: options.return_space,
             allow_unconfirmed_reads: true,
             listen,
             tls: match options.tls {

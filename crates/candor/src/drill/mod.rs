@@ -73,6 +73,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         etcd_paths: Default::default(),
         tls: false,
         faulty_disks: true,
+        return_space: false,
         archive: ArchiveOptions {
             archive: Some(format!(
                 "file://{}/archive",

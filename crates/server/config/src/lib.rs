@@ -61,6 +61,10 @@ pub struct Config {
     // Lets the node run on ZFS, NFS, FUSE or tmpfs. Off, since a cache there can answer the read-back
     // that lets log go (journal/unconfirmed-reads.md). Turn it on for mail that may be lost.
     pub allow_unconfirmed_reads: bool,
+    // Gives three quarters of the spare free pages' space back to the file system. Off, since each
+    // hole locks the page file, and other mail waits (journal/returning-space.md). Turn it on, on all
+    // nodes, while room matters more than waits.
+    pub return_space: bool,
     pub listen: Listen,
     pub tls: TlsFiles,
     pub security: Security,

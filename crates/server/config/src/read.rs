@@ -51,6 +51,9 @@ struct Document {
     faulty_disks: bool,
     /// Lets the node run on ZFS, NFS, FUSE or tmpfs, where a lost write can go unnoticed.
     allow_unconfirmed_reads: Option<bool>,
+    /// Has the databases that are active here give free space back to the file system. Mail waits longer meanwhile.
+    #[serde(default)]
+    return_space: bool,
     listen: ListenTable,
     tls: Option<Spanned<TlsTable>>,
     security: Option<Spanned<Security>>,
@@ -217,6 +220,7 @@ impl Document {
             data_dir: folder.join(self.data_dir.get_ref()),
             cache_mib: optional(&self.cache_mib, 1..=MAX_CACHE_MIB)?.unwrap_or(DEFAULT_CACHE_MIB),
             faulty_disks: self.faulty_disks,
+            return_space: self.return_space,
             allow_unconfirmed_reads: (self.allow_unconfirmed_reads)
                 .unwrap_or(cluster.is_for_development()),
             listen: self.listen.check()?,

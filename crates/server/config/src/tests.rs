@@ -22,6 +22,7 @@ fn example() -> Config {
         cache_mib: 4,
         faulty_disks: true,
         allow_unconfirmed_reads: true,
+        return_space: true,
         listen: Listen {
             imaps: Some(([127, 0, 0, 1], 5).into()),
             pop3: Some(([127, 0, 0, 1], 110).into()),

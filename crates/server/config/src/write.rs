@@ -33,7 +33,7 @@ data_dir = {data_dir}
 cache_mib = {cache_mib}
 # Puts the fault injector between the node and its disk. For tests only.
 faulty_disks = {faulty_disks}
-{unconfirmed_reads}
+{unconfirmed_reads}{return_space}
 [listen]
 imap = "{imap}"
 lmtp = "{lmtp}"
@@ -86,6 +86,10 @@ admin_token = {admin_token}
             data_dir = quoted(&self.data_dir.to_string_lossy()),
             cache_mib = self.cache_mib,
             faulty_disks = self.faulty_disks,
+            return_space = match self.return_space {
+                true => "return_space = true\n",
+                false => "",
+            },
             unconfirmed_reads = match self.allow_unconfirmed_reads {
                 allows if allows == cluster.is_for_development() => String::new(),
                 allows => format!("allow_unconfirmed_reads = {allows}\n"),

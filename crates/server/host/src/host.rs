@@ -60,6 +60,7 @@ pub struct HostSettings {
     /// Run by the disk's threads between requests, to give back memory that only they can.
     pub tidy_up: fn(),
     pub repair: RepairSettings,
+    pub return_space: bool,
     /// Holds the node's own files, and its disks.
     pub data_folder: PathBuf,
     /// Asked at each opening of a copy, since a disk can be mounted or unmounted under a node.
@@ -80,6 +81,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     me: NodeId,
     layout: Layout,
+    pub return_space: bool,
     pub nodes: RwLock<Arc<[NodeId]>>,
     pub storage_secret: StorageSecret,
     started: Instant,
@@ -145,6 +147,7 @@ impl Host {
             Restoring::start(source, &settings.data_folder, own.collect())
         });
         let host = Self(Arc::new(Shared {
+            return_space: settings.return_space,
             me,
             storage_secret: settings.storage_secret,
             started: Instant::now(),

@@ -95,6 +95,7 @@ async fn keep_opening(
                 replica.handle(host.now().monotonic, Input::Voters(host.voters()));
                 let database = Database::new(replica)
                     .with_shares(host.0.shares.clone())
+                    .with_return_space(host.0.return_space)
                     .with_growth(host.0.slots.has_grown.clone())
                     .with_cluster_level(host.0.level.value.clone());
                 copy.open(&host, database);

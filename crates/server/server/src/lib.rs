@@ -170,6 +170,7 @@ async fn serve(
         tls: tls.peers.clone(),
         cache_bytes: memory::for_pages(config.cache_bytes()),
         repair: config.repair,
+        return_space: config.return_space,
         restore,
         retire_disk_after: Duration::from_secs(config.cluster.fleet.rebuild_after_seconds.into()),
         data_folder: config.data_dir.clone(),

@@ -3,13 +3,13 @@
 //! A deleted account's pages are blanked as they are freed. All others are left to a *round* over
 //! the free pages every few hours, since new mail takes most of them before that. Nothing of this is
 //! stored: whatever one active had left to do, the next finds in its first round.
-//! Free pages that the database can spare go back to the file system on the way.
+//! With `return_space`, free pages that the database can spare go back to the file system on the way.
 
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use candor_replica::Replica;
-use candor_store::{JobId, PageId, Position};
+use candor_store::{JobId, PageId, Position, WritePages};
 use candor_tree::space::erase;
 use roaring::RoaringBitmap;
 
@@ -83,13 +83,23 @@ impl Eraser {
     }
 
     /// After an error, take the step again, or call [`Self::pass_over_step`].
-    pub fn step(&mut self, replica: &mut Replica, job: JobId, served: Duration) -> Result<()> {
+    pub fn step(
+        &mut self,
+        replica: &mut Replica,
+        job: JobId,
+        served: Duration,
+        return_space: bool,
+    ) -> Result<()> {
         self.next_step = served + STEP_EVERY;
+        let offer = |pages: &mut dyn WritePages, batch: &[PageId]| match return_space {
+            true => give_back(pages, batch),
+            false => Ok(()),
+        };
         if !self.freed.is_empty() {
             let batch = first_pages(&self.freed);
             replica.write(job, |pages| {
                 erase::blank(pages, &batch)?;
-                give_back(pages, &batch)
+                offer(pages, &batch)
             })?;
         } else if let Some(round) = &mut self.round {
             match &round.groups {
@@ -101,7 +111,7 @@ impl Eraser {
                     let batch = first_pages(&round.to_read);
                     let blank = replica.write(job, |pages| {
                         let blank = erase::blank_if_needed(pages, &batch)?;
-                        give_back(pages, &batch).map(|()| blank)
+                        offer(pages, &batch).map(|()| blank)
                     })?;
                     self.blank.extend(blank.into_iter().map(|page| page.0));
                 }

@@ -104,6 +104,7 @@ pub struct Database {
     quarantine: Quarantine,
     claims: Claims,
     upkeep: Upkeep,
+    return_space: bool,
     stride: Stride,
     cluster_level: Option<Arc<AtomicU64>>,
     outputs: VecDeque<Output>,
@@ -134,6 +135,7 @@ impl Database {
             quarantine: Quarantine::default(),
             claims: Claims::default(),
             upkeep: Upkeep::default(),
+            return_space: true,
             stride: Stride::USUAL,
             cluster_level: None,
             outputs: VecDeque::new(),
@@ -149,6 +151,12 @@ impl Database {
     pub fn with_shares(self, node: NodeShares) -> Self {
         let shares = Shares::new(node);
         Self { shares, ..self }
+    }
+
+    /// Whether spare free pages go back to the file system. Those that have gone are taken back either way.
+    pub fn with_return_space(mut self, return_space: bool) -> Self {
+        self.return_space = return_space;
+        self
     }
 
     /// The format level that every node is known to read. It only rises, and the next change follows it.

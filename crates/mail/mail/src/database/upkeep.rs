@@ -273,7 +273,7 @@ impl Database {
     /// `None` if the job has ended.
     fn run_eraser(&mut self, id: JobId) -> Option<OwnJob> {
         let (eraser, served) = (&mut self.upkeep.eraser, self.served.elapsed());
-        match eraser.step(&mut self.replica, id, served) {
+        match eraser.step(&mut self.replica, id, served, self.return_space) {
             Ok(()) | Err(Stop::Interrupted(Interrupt::Unavailable)) => {}
             Err(Stop::Interrupted(Interrupt::Wait)) => return Some(OwnJob::new(id, None)),
             Err(Stop::Interrupted(Interrupt::Damaged(_))) => eraser.pass_over_step(served),

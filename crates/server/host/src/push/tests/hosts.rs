@@ -70,6 +70,7 @@ impl Rig {
             let settings = HostSettings {
                 level: 0,
                 restore: None,
+                return_space: false,
                 retire_disk_after: Duration::MAX,
                 tidy_up: || (),
                 roster: roster.clone(),
