@@ -10,4 +10,12 @@ took its name. With the same UIDVALIDITY, the pass then hid the first one's mail
 | Refuse the pass if a copy could be of either | Chosen. The plan is made before anything changes |
 
 An excluded namesake is refused only if both have copies here, or else excluding one would never allow a second pass.
-So if the one that was copied is excluded, and the other was never copied, the other takes its place.
+So if the one that was copied was excluded, and the other was never copied, the other took its place. Now the mail decides, in `transfer/src/namesakes.rs`.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever mail would be hidden | One expunge would stop a migration that excluded a namesake from the start. Not built |
+| Trust a copy that shares a message with the source's folder | A folder that was cloned shares its UIDVALIDITY and its early mail. Not built |
+| Refuse if the excluded folder has mail that would be hidden, or cannot be read | Chosen. Each pass reads such a folder whole on both sides |
+
+It still refuses a harmless pass after an expunge, if the folder that was always excluded is unreadable or has the expunged message too.

@@ -3,6 +3,7 @@
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
+use crate::namesakes::check_excluded_namesakes;
 use crate::pass::list;
 use crate::plan::plan;
 use crate::{Account, Comparison, Error, MigrationPass, Outcome, Result, Source};
@@ -19,7 +20,11 @@ impl MigrationPass<'_> {
             .await?;
         let survey = source.survey().await?;
         let (mut left_out, mut found) = (survey.left_out.clone(), Comparison::default());
-        for folder in plan(&survey, here, &account.namespace().await?, self)?.folders {
+        let plan = plan(&survey, here, &account.namespace().await?, self)?;
+        if !self.may_delete {
+            check_excluded_namesakes(source, account, &survey, &plan).await?;
+        }
+        for folder in plan.folders {
             let listing =
                 (list(source, &folder).await).map_err(Error::in_folder(&folder.source.name))?;
             found.folders += 1;

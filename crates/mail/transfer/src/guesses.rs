@@ -42,7 +42,10 @@ impl Guesses {
 }
 
 /// A Maildir's file may hold NUL, for which IMAP sends 0x80.
+pub(crate) fn as_sent(&byte: &u8) -> u8 {
+    if byte == 0 { 0x80 } else { byte }
+}
+
 pub(crate) fn is_same_message(one: &[u8], other: &[u8]) -> bool {
-    let as_sent = |&byte: &u8| if byte == 0 { 0x80 } else { byte };
     one == other || one.iter().map(as_sent).eq(other.iter().map(as_sent))
 }

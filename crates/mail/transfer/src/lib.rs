@@ -15,6 +15,7 @@ pub mod imap;
 mod lines;
 pub mod maildir;
 mod names;
+mod namesakes;
 mod omission;
 mod outbox;
 mod pass;

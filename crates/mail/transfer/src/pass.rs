@@ -11,6 +11,7 @@ use candor_protocol::MailService;
 use crate::account::folder_names;
 use crate::guesses::{Guesses, is_same_message};
 use crate::names::copy_names;
+use crate::namesakes::check_excluded_namesakes;
 use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
 use crate::purge::check_source_has_mail;
@@ -77,6 +78,9 @@ impl MigrationPass<'_> {
         let own_namespace = account.namespace().await?;
         let new_namespace = survey.namespace.clone().filter(|it| *it != own_namespace);
         let mut plan = plan(&survey, here, &own_namespace, self)?;
+        if !self.may_delete {
+            check_excluded_namesakes(source, account, &survey, &plan).await?;
+        }
         if !self.may_delete && !plan.keeps_all {
             check_source_has_mail(source, steps, &mut plan).await?;
         }

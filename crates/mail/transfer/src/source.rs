@@ -1,6 +1,6 @@
 //! Where mail comes from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use candor_mail::Namespace;
@@ -42,6 +42,8 @@ pub struct Survey {
     pub passed_over: BTreeSet<String>,
     /// Those of them that the operator has not excluded.
     pub unreadable: BTreeSet<String>,
+    /// The others, each with what the source calls the folders that would have that name.
+    pub excluded_folders: BTreeMap<String, Vec<String>>,
 }
 
 impl Survey {
@@ -56,6 +58,8 @@ impl Survey {
     pub(crate) fn excludes(&mut self, name: &str, source_name: &str) -> bool {
         let is_excluded = self.excluded.covers(name, source_name);
         if is_excluded {
+            let namesakes = self.excluded_folders.entry(fitted_name(name));
+            namesakes.or_default().push(source_name.into());
             let what = format!("folder {source_name:?}, as asked");
             self.pass_over(name, Omitted::Unwanted.of(what));
         }

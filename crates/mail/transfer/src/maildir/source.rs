@@ -201,6 +201,9 @@ impl Folder {
     }
 
     fn list(&self) -> Result<(Listing, BTreeMap<Uid, FileName>)> {
+        if self.parts.iter().all(Option::is_none) {
+            return Err(Error::file(&self.top.path)("it has neither cur nor new"));
+        }
         self.list_with(Self::settled_files)
     }
 
