@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use mail_parser::DateTime;
 use mail_parser::parsers::MessageStream;
 use memchr::{memchr_iter, memmem};
 
@@ -12,13 +11,6 @@ use crate::rare_charsets::{Utf32, line_decoder};
 
 /// For a word with stray question marks. It keeps a value full of unfinished words from taking square time.
 const MAX_ODD_WORD_BYTES: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Date {
-    pub unix_seconds: i64,
-    /// East of Greenwich.
-    pub zone_minutes: i16,
-}
 
 /// The text of an unfolded header value, with its encoded words (RFC 2047) decoded.
 pub fn decode_header(value: &[u8]) -> String {
@@ -127,29 +119,4 @@ fn decode_rare_word(charset: &[u8], word: &[u8]) -> Option<String> {
         Some(mut decoder) => Some(decoder.decode(&bytes()?, true)),
         None => Some(line_decoder(charset)?(&bytes()?)),
     }
-}
-
-/// Reads the value of a `Date` field.
-pub fn parse_date(value: &[u8]) -> Option<Date> {
-    // The parser counts on the end of the line to close the last number.
-    let line = [value, b" \n"].concat();
-    let parsed = MessageStream::new(&line).parse_date();
-    let mut date = *parsed.as_datetime()?;
-    // A leap second belongs to the day that it ends.
-    date.second -= u8::from(date.second == 60);
-    let date = date.is_valid().then_some(date)?;
-    let minutes = i16::from(date.tz_hour) * 60 + i16::from(date.tz_minute);
-    Some(Date {
-        unix_seconds: date.to_timestamp(),
-        zone_minutes: if date.tz_before_gmt {
-            -minutes
-        } else {
-            minutes
-        },
-    })
-}
-
-/// A time as header fields give it, in UTC.
-pub fn format_date(unix_seconds: i64) -> String {
-    DateTime::from_timestamp(unix_seconds).to_rfc822()
 }

@@ -2,19 +2,11 @@
 
 use jiff::Timestamp;
 use jiff::civil::Date;
-use jiff::fmt::rfc2822::DateTimeParser;
 use jiff::tz::Offset;
 
 use crate::Problem;
 
 const FIRST_JULIAN_DAY: Date = Date::constant(1858, 11, 17);
-
-/// The Unix seconds of an RFC 5322 date, and its zone in minutes east. A wrong weekday is ignored.
-pub(crate) fn parse(text: &[u8]) -> Option<(i64, i32)> {
-    let parser = DateTimeParser::new().relaxed_weekday(true);
-    let time = parser.parse_zoned_datetime(text).ok()?;
-    Some((time.timestamp().as_second(), time.offset().seconds() / 60))
-}
 
 /// In minutes east, of `+hhmm` or `-hhmm`.
 pub(crate) fn parse_zone(text: &str) -> Result<i32, Problem> {

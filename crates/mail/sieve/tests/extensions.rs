@@ -217,7 +217,8 @@ fn a_date_has_its_zone_without_seconds_and_an_impossible_day_is_no_date() {
             "2027-02-01T10:00:00+01:00",
         ),
         ("31 Dec 2016 23:59:60 +0000", "2016-12-31T23:59:59Z"),
-        ("1 Feb 2027 10:00:00", "none"),
+        ("1 Feb 2027 10:00:00", "2027-02-01T10:00:00Z"),
+        ("1 Feb 2027 9:00 (a) EST", "2027-02-01T09:00:00-05:00"),
         ("31 Dec 9999 23:59:59 -2359", "none"),
     ];
     let read = |date| run(&[script], &format!("Date: {date}\r\n")).unwrap();

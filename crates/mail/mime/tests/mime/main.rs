@@ -1,3 +1,4 @@
+mod dates;
 mod dovecot;
 mod limits;
 mod properties;

@@ -206,3 +206,46 @@ async fn a_second_command_of_a_kind_reads_next_to_no_message() {
         assert!(builders.is_idle());
     }
 }
+
+#[tokio::test]
+async fn dates_are_read_rightly_and_never_from_the_summaries_of_level_3() {
+    let (world, builders) = (World::new(), Builders::new(1));
+    let mut client = selected(&world, &builders).await;
+    for date in [
+        "3 Mar 2021 10:00 EST",
+        "3 Mar 2021 12:00:00 +0000",
+        "31 Feb 2021 23:00:00 +0000",
+    ] {
+        let text = format!("Date: {date}\r\nSubject: {date}\r\n\r\n");
+        let (arrived, bytes) = ("01-Jan-2021 00:00:00 +0000", text.len());
+        client
+            .run(&format!(
+                "APPEND INBOX \"{arrived}\" {{{bytes}+}}\r\n{text}"
+            ))
+            .await;
+    }
+    for (command, expected, old_name) in [
+        ("SORT (DATE) UTF-8 ALL", "SORT 3 2 1", "Rank(Date)"),
+        ("THREAD REFERENCES UTF-8 ALL", "THREAD (3)(2)(1)", "Thread"),
+        ("SEARCH SENTON 3-Mar-2021", "SEARCH 1 2", "DaySent"),
+    ] {
+        for _ in 0..2 {
+            let answer = client.run(command).await;
+            assert!(answer.lines().any(|it| it.ends_with(expected)), "{answer}");
+            finish(&builders).await;
+        }
+        let kinds = world
+            .take_calls()
+            .into_iter()
+            .filter_map(|call| match call {
+                Operation::Query(Query::Summaries { kind, .. }) => Some(kind),
+                _ => None,
+            });
+        let kinds = Vec::from_iter(kinds);
+        let old_kind = format!("1 {:?} {old_name}", candor_mime::UNICODE_VERSIONS);
+        assert!(
+            !kinds.is_empty() && !kinds.contains(&old_kind.into()),
+            "{kinds:?}"
+        );
+    }
+}

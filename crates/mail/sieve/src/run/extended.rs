@@ -76,7 +76,7 @@ impl Run<'_> {
             Some((name, index)) => self.field_value(name, *index)?.and_then(|value| {
                 // As in `Received`.
                 let text = value.rsplit(|&it| it == b';').next()?;
-                date::parse(text)
+                candor_mime::parse_date(text).map(|it| (it.unix_seconds, it.zone_minutes.into()))
             }),
         };
         let zone = self.expand_optional(&test.zone)?;

@@ -17,6 +17,9 @@ use crate::imap::syntax::date::Day;
 use crate::imap::syntax::{Place, SortKey};
 use crate::{MailService, Transport};
 
+/// Raise it with any change to how a `Date` field is read. Summaries without such dates stay in use.
+const SENT_DATE_VERSION: u8 = 2;
+
 /// What a message's row and envelope tell.
 #[derive(Clone, Copy, Debug)]
 pub enum Fact {
@@ -82,7 +85,12 @@ impl Fact {
 
 impl Recipe for Fact {
     fn name(&self) -> String {
-        format!("{self:?}")
+        match self {
+            Self::Rank(SortKey::Date) | Self::DaySent | Self::Thread => {
+                format!("{self:?} {SENT_DATE_VERSION}")
+            }
+            _ => format!("{self:?}"),
+        }
     }
 
     fn extras(&self) -> Extras {
