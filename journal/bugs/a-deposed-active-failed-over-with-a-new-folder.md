@@ -11,8 +11,9 @@ That doubt lived only in its role. Any activation ended it, since the old active
 | The active handed over to the new folder, as it would for a lying or slow disk | It hands over to no passive that may hide a successor |
 | The holder deposed it, and died before a claim could record the doubt | An active that loses its role while it waits beside a new folder is no longer trusted, as if it had restarted |
 | The same, before the new folder came | "I have promised another" proves that a later record existed. The active raises the version that it has seen, so a claim on the old record is doubted |
+| It stopped cleanly after it had filled the new folder, and before the record named that. Its word of the stop then let the two start without the holder | A copy counts towards that word only in the folder that the record names |
 
-Reading the first fix found the other rows. Five of the eight scenarios in `cluster_scenarios/deposed_actives.rs` forked the log.
+Reading each fix found the rows after it. Six of the nine scenarios in `cluster_scenarios/deposed_actives.rs` forked the log.
 `test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk` shows the third row on real nodes, which opened epoch 2 twice. The model has none of this.
 
 **Wrong guesses.** That SIGTERM or `candor switchover` would show it on real nodes, as they do in the simulator. A real node hands over at a stop only with two ackers, and the command

@@ -1,6 +1,8 @@
 //! Among three nodes, the coordinator has forgotten a failover unseen, and so has one passive, with
 //! its folder. Only the other passive, which is down, has the later mail.
 
+use candor_store::Position;
+
 use super::*;
 
 type Event = fn(&mut Cluster, [NodeId; 3]);
@@ -99,4 +101,19 @@ fn the_wait_outlasts_a_holder_that_only_deposes_the_active_and_dies() {
 #[test]
 fn it_waits_too_if_that_was_before_the_new_folder_came() {
     keeps_the_later_mail_after(depose_and_die, |_, _| {});
+}
+
+#[test]
+fn the_wait_outlasts_a_clean_stop_while_the_new_folder_catches_up() {
+    let stop_early: Event = |cluster, [old, _, emptied]| {
+        cluster.run_for(2 * SECOND);
+        cluster.start(emptied);
+        let has_log =
+            |it: &Cluster| (it.status(emptied)).is_some_and(|its| its.log_end > Position::START);
+        assert!(cluster.run_until(5 * SECOND, has_log));
+        cluster.interrupt(&[old]);
+        assert!(cluster.assignment().clean_stop.is_some());
+        cluster.start(old);
+    };
+    keeps_the_later_mail_after(stop_early, |_, _| {});
 }
