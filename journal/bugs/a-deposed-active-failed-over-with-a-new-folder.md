@@ -14,7 +14,11 @@ That doubt lived only in its role. Any activation ended it, since the old active
 | It stopped cleanly after it had filled the new folder, and before the record named that. Its word of the stop then let the two start without the holder | A copy counts towards that word only in the folder that the record names |
 
 Reading each fix found the rows after it. Six of the nine scenarios in `cluster_scenarios/deposed_actives.rs` forked the log.
-`test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk` shows the third row on real nodes, which opened epoch 2 twice. The model has none of this.
+`test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk` shows the third row on real nodes, which opened epoch 2 twice.
+
+**The model** (`checks/model/src/deposed_active.rs`) begins after the harm, and has under 4,000 states. It loses the later mail when any one of the five rules is broken.
+It takes the active to have noticed its broken links, and a copy that stays up to answer within 2 s.
+It found one more loss: if a swap of the active's own lands as it is superseded, the record reaches the raised version, and the next claim is not doubted.
 
 **Wrong guesses.** That SIGTERM or `candor switchover` would show it on real nodes, as they do in the simulator. A real node hands over at a stop only with two ackers, and the command
 was refused for the waiting database.

@@ -4,13 +4,14 @@
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
 //! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage,
-//! and [`vouching`] is one of the nodes' votes.
+//! and [`vouching`] and [`deposed_active`] are of a coordinator that goes back unseen.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
 pub mod confirmations;
 mod coordinator;
 mod copy;
+pub mod deposed_active;
 mod disk;
 mod failover;
 mod faults;
