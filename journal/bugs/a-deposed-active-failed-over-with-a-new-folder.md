@@ -16,7 +16,7 @@ That doubt lived only in its role. Any activation ended it, since the old active
 Reading each fix found the rows after it. Six of the nine scenarios in `cluster_scenarios/deposed_actives.rs` forked the log.
 `test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk` shows the third row on real nodes, which opened epoch 2 twice.
 
-**The model** (`checks/model/src/deposed_active.rs`) begins after the harm, and has under 4,000 states. It loses the later mail when any one of the five rules is broken.
+**The model** (`checks/model/src/deposed_active.rs`) begins after the harm, and has up to 17,000 states. It loses the later mail when any one of the five rules is broken.
 It takes the active to have noticed its broken links, and a copy that stays up to answer within 2 s.
 It found one more loss: if a swap of the active's own lands as it is superseded, the record reaches the raised version, and the next claim is not doubted.
 
