@@ -35,6 +35,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The map in chunks](map-chunks.md) | Runs, with a digest and a newest position for each chunk |
 | [Several disks](several-disks.md) | One volume for each. A copy that changes disks is a replaced disk |
 | [Restoring a fleet](restoring-a-fleet.md) | A database's first node reads it once, and writes all three copies |
+| [Giving space back](returning-space.md) | A logged mark, which each disk stores as one block and a hole |
 
 ## Replication
 
@@ -68,6 +69,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The bulk seed](bulk-seed.md) | Apart from repair, and from all peers |
 | [Moving slots](moving-slots.md) | Key by key, and the receipts stay |
 | [A fleet on a small etcd](a-fleet-on-a-small-etcd.md) | One batched queue a node |
+| [Whom a forced or restored database waits for](partners.md) | Only those that may have had one of its slots |
+| [A switchover in one write](a-switchover-in-one-write.md) | Built, broken by the model, and taken out |
 
 ## Mail
 
@@ -103,6 +106,11 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Beside a long change](beside-a-long-change.md) | Deliveries and other folders go on |
 | [Summaries](summaries.md) | Derived data, made after the first command that needs it |
 | [Pipelined commands](pipelined-commands.md) | A run of one kind shares a call |
+| [Tails](shared-tails.md) | They share pages within a mailbox, and are packed after the delivery |
+| [Copies, decoded sizes and long lists](copies-and-sizes.md) | Copies are counted apart from the record, and a long part's size is remembered |
+| [POP3](pop3.md) | Each RETR is a confirmed read, and pipelined ones share a call |
+| [Sieve's extensions](sieve-extensions.md) | Those that webmail writes, within the old bounds |
+| [What Dovecot takes](what-dovecot-takes.md) | Taken where the meaning is plain |
 
 ## Load and cost
 
@@ -116,6 +124,18 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The first version](first-version.md), [the baseline](baseline.md) | Where speed began |
 | [A fair comparison](fair-comparison.md) | What was changed in the benchmark, and why |
 | [Past runs](past-runs.md) | What the safety fixes cost |
+| [Resuming TLS sessions](resuming-tls-sessions.md) | Hourly ticket keys, shared between the nodes' memories |
+| [Many machines](many-machines.md) | The runs on separate servers, and each bottleneck |
+
+## Operating
+
+| decision | outcome |
+|---|---|
+| [The status](a-verdict-first.md) | The asked node judges, and callers share its survey |
+| [Events](event-history.md) | Each node keeps its own, within a bound |
+| [Routes and roles](route-table.md) | One table serves, guards and describes them |
+| [The console](console.md) | A static page over the API |
+| [The package](package.md) | It never starts or restarts a node |
 
 ## Checking
 
