@@ -110,6 +110,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Copies, decoded sizes and long lists](copies-and-sizes.md) | Copies are counted apart from the record, and a long part's size is remembered |
 | [POP3](pop3.md) | Each RETR is a confirmed read, and pipelined ones share a call |
 | [Sieve's extensions](sieve-extensions.md) | Those that webmail writes, within the old bounds |
+| [Postfix's lookups](recipient-lookups.md) | They share RCPT's code |
+| [PREVIEW, SAVEDATE and COMPRESS](imap-extensions.md) | Built with nothing new stored. OBJECTID is not |
 | [What Dovecot takes](what-dovecot-takes.md) | Taken where the meaning is plain |
 
 ## Load and cost
@@ -125,6 +127,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [A fair comparison](fair-comparison.md) | What was changed in the benchmark, and why |
 | [Past runs](past-runs.md) | What the safety fixes cost |
 | [Resuming TLS sessions](resuming-tls-sessions.md) | Hourly ticket keys, shared between the nodes' memories |
+| [The healthy tail](the-healthy-tail.md) | A second thread joins in after 0.2 ms, and links avoid BBR |
 | [Many machines](many-machines.md) | The runs on separate servers, and each bottleneck |
 
 ## Operating

@@ -233,3 +233,21 @@ These four mends were made by the one who checked. A third person has since chec
 | `writing_zeros_over_an_unreadable_block_loses_committed_log` draws only ambushes and read errors. It passed, but searched for ten minutes | Checked by another: the same verdict, and the unbroken product meets that mix too. It no longer shows that the general mix finds this bug |
 | `test_pipelines` leaves `* OK Still working` out of both transcripts | Checked by another: that line depends on time alone. All others are compared exactly |
 | The harness knows a node by its process's number and start time | A node was killed by no step of its test. The likely cause: another test's clean-up, whose dead node had had that number. No assertion changed. Not checked by another |
+| `test_fixtures.GoingBack` waits for the newest level | It follows the format. Checked by another: as strict |
+
+## Since 0.2.0
+
+| change | why, and how strict |
+|---|---|
+| The simulator's `growth` gave stopped movers a successor, after seed 5494 failed | Checked by another: **less strict**, since the product had no such successor. It is taken out, [the product is fixed](bugs/released-slots-had-no-owner.md), and the seed is pinned |
+| `they_wait_too_if_the_coordinator_went_back_unseen` failed, and was made to accept either wait | Checked by another: **less strict.** It now sets who reaches etcd first, and expects one wait for each order |
+| `copies_on_a_forgotten_timeline_yield_though_the_coordinator_was_restored` gave way to `two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator` | The old one demanded going on in a state that equals one which sets newer mail aside. Checked by another: as strict |
+| The simulator's `start_chore` waits for applied log, as the admin API does | It hung seed 2134129323. Checked by another: as strict |
+| The tests of repairs that hold up reads, of a greedy account, of overload and of a third restore are no longer expected to fail | Only the marks went. The model of admission also reports slow calls, as the host does. Checked by another, but for the last: stricter |
+| `test_storms.FewLies` asserts `disk-lies` as soon as the name shows, and does not wait for it | Stricter. Checked by another |
+| Two tests of freeing pages use bodies of whole pages, and the simulator's `converting` rises to level 4 | Tails now move. Checked by another: as strict |
+| `traffic` does not count the write of a page that its transaction frees | No fault test. Checked by another: **looser**, so its figure for packing holds on a busy database |
+| `test_no_user_is_restored_to_a_time_within_a_long_change` now demands all the mail, not a refusal | Checked by another: stricter |
+| `no_link_leads_out_of_a_maildir` and `test_migration` expect a link or a clash of names to be left out or mapped, not to fail the account | Checked by another: **weaker**, and they hid two new faults. `a_message_that_has_become_a_link_stays_here` and `either_of_two_namesakes_*` close that |
+| The tests' relay inflates what mbsync compresses | Its checks had gone blind. Checked by another: as strict as before |
+| Tests of LMTP expect the id, those of IDLE the line every two minutes, and the simulator takes `Expunged` for `Done` | Checked by others: as strict, or stricter |

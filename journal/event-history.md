@@ -42,7 +42,7 @@ Shares of three nodes' samples in `perf record`, for 12 s of `candor-bench mix M
 | Events, JSON and timings in the sessions, by symbol | 0.48% | 0.31% |
 | All formatting and reading of clocks, of which events cause a part | 0.77% | 0.60% |
 
-That is 1 to 2%, without the sessions' copying and allocating. A build that records nothing (the branch `events-off`) was also compared, in four alternating closed loops of 7 s
+That is 1 to 2%, without the sessions' copying and allocating. A build that records nothing (5feffca2) was also compared, in four alternating closed loops of 7 s
 on a machine of their own. Its noise is far above 3%, so it settles nothing. Operations a core-second:
 
 | | without | with |

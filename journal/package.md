@@ -8,7 +8,7 @@ The package never starts or restarts a node, against Debian's habit. An unattend
 many databases at once. Removing or purging it leaves the mail and the config, whose `storage_secret` may be the last copy.
 
 The unit leaves out `ProcSubset=pid`, since a node reads the boot id to recognise its own predecessor, and `PrivateUsers`, since that
-voids `CAP_SYS_NICE`.
+voids `CAP_SYS_NICE`. It had an `ExecReload` that sent SIGHUP, which ends a node without TLS. Nodes notice new certificates by themselves, so that is gone.
 
 ## The doctor
 
