@@ -128,6 +128,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Past runs](past-runs.md) | What the safety fixes cost |
 | [Resuming TLS sessions](resuming-tls-sessions.md) | Hourly ticket keys, shared between the nodes' memories |
 | [The healthy tail](the-healthy-tail.md) | A second thread joins in after 0.2 ms, and links avoid BBR |
+| [One full node](one-full-node.md) | Tried with 48 thin copies of 200 GB |
 | [Many machines](many-machines.md) | The runs on separate servers, and each bottleneck |
 
 ## Operating

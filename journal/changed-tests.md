@@ -251,3 +251,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `no_link_leads_out_of_a_maildir` and `test_migration` expect a link or a clash of names to be left out or mapped, not to fail the account | Checked by another: **weaker**, and they hid two new faults. `a_message_that_has_become_a_link_stays_here` and `either_of_two_namesakes_*` close that |
 | The tests' relay inflates what mbsync compresses | Its checks had gone blind. Checked by another: as strict as before |
 | Tests of LMTP expect the id, those of IDLE the line every two minutes, and the simulator takes `Expunged` for `Done` | Checked by others: as strict, or stricter |
+| `a_daemon_that_has_come_and_gone_is_counted` spins until its own count shows a second of CPU, not until `ulimit -t` ends it | No fault test. It failed once under load, probably since that limit goes by sampled ticks. The assertion is the same. Not checked by another |

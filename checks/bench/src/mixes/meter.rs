@@ -169,8 +169,9 @@ mod tests {
     #[test]
     fn a_daemon_that_has_come_and_gone_is_counted() {
         adopt_orphans().unwrap();
-        // The orphan spins until it has had a second of CPU. Its output closes when it is killed.
-        let script = "(ulimit -t 1; while :; do :; done) & exit";
+        // The orphan spins until it has had a second of CPU. Its output closes when it ends.
+        let script = "(until read -r stat </proc/self/stat; set -- $stat; \
+            [ $((${14} + ${15})) -ge 100 ]; do :; done) & exit";
         Command::new("sh").args(["-c", script]).output().unwrap();
         assert!(server_cpu_seconds() > 0.9);
     }
