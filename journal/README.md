@@ -35,7 +35,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The map in chunks](map-chunks.md) | Runs, with a digest and a newest position for each chunk |
 | [Several disks](several-disks.md) | One volume for each. A copy that changes disks is a replaced disk |
 | [Restoring a fleet](restoring-a-fleet.md) | A database's first node reads it once, and writes all three copies |
-| [Giving space back](returning-space.md) | A logged mark, which each disk stores as one block and a hole |
+| [Giving space back](returning-space.md) | A logged mark, which each disk stores as one block and a hole. Off, since punching stalls mail |
 
 ## Replication
 
