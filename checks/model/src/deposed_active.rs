@@ -29,6 +29,8 @@ pub enum Mutation {
     HandsOverToNewFolder,
     StaysTrusted,
     ForgetsThatItWasSuperseded,
+    /// In place of its promise, when it is superseded. A swap of its own can reach that version.
+    RaisesVersion,
     NewFolderCountsForCleanStop,
 }
 
@@ -38,9 +40,7 @@ pub struct DeposedActive {
     pub holder_is_acker: bool,
     pub holder_may_die: bool,
     pub active_may_restart: bool,
-    /// The active may be deposed before it learns that its swap has landed.
-    pub answers_may_lag: bool,
-    pub mutation: Option<Mutation>,
+    pub mutations: &'static [Mutation],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -134,7 +134,7 @@ impl Replica {
 
 impl DeposedActive {
     fn has(&self, mutation: Mutation) -> bool {
-        self.mutation == Some(mutation)
+        self.mutations.contains(&mutation)
     }
 
     fn assignment(&self, record: Record) -> Assignment {
@@ -312,8 +312,11 @@ impl Model for DeposedActive {
             }
             Step::Supersede => {
                 world.active?;
-                next.copies[OLD].version +=
-                    u64::from(!self.has(Mutation::ForgetsThatItWasSuperseded));
+                if self.has(Mutation::RaisesVersion) {
+                    next.copies[OLD].version += 1;
+                } else if !self.has(Mutation::ForgetsThatItWasSuperseded) {
+                    next.copies[OLD].promised = Epoch(2);
+                }
                 self.end_role(&mut next);
             }
             Step::HandOver => {
@@ -330,9 +333,6 @@ impl Model for DeposedActive {
             }
             Step::Fence(index) => self.fence(&mut next, index)?,
             Step::Open => next.adopted = self.open(world),
-        }
-        if next.active.is_some() && next.record.epoch == Epoch(1) && !self.answers_may_lag {
-            next.copies[OLD].version = next.record.version;
         }
         (next != *world).then_some(next)
     }

@@ -7,23 +7,12 @@ const TWO_ACKERS: DeposedActive = DeposedActive {
     holder_is_acker: true,
     holder_may_die: true,
     active_may_restart: true,
-    answers_may_lag: false,
-    mutation: None,
+    mutations: &[],
 };
 const ONE_ACKER: DeposedActive = DeposedActive {
     holder_is_acker: false,
     active_may_restart: false,
     ..TWO_ACKERS
-};
-const LATE_ANSWERS: DeposedActive = DeposedActive {
-    answers_may_lag: true,
-    active_may_restart: false,
-    ..TWO_ACKERS
-};
-const STEADY_HOLDER: DeposedActive = DeposedActive {
-    holder_may_die: false,
-    answers_may_lag: true,
-    ..ONE_ACKER
 };
 
 fn loses_mail(model: DeposedActive) -> bool {
@@ -38,17 +27,43 @@ fn loses_mail(model: DeposedActive) -> bool {
 }
 
 #[test]
-fn the_later_mail_is_kept_and_each_rule_is_needed() {
-    for (model, mutation) in [
-        (TWO_ACKERS, Mutation::ForgetsThatItWasSuperseded),
-        (TWO_ACKERS, Mutation::NewFolderCountsForCleanStop),
-        (ONE_ACKER, Mutation::HandsOverToNewFolder),
-        (LATE_ANSWERS, Mutation::StaysTrusted),
-        (STEADY_HOLDER, Mutation::OnlyActiveAwaitsThirdCopy),
+fn the_later_mail_is_kept() {
+    assert!(!loses_mail(TWO_ACKERS));
+    assert!(!loses_mail(ONE_ACKER));
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (model, mutations) in [
+        (TWO_ACKERS, &[Mutation::ForgetsThatItWasSuperseded]),
+        (TWO_ACKERS, &[Mutation::NewFolderCountsForCleanStop]),
+        (ONE_ACKER, &[Mutation::HandsOverToNewFolder]),
+        (ONE_ACKER, &[Mutation::RaisesVersion]),
     ] {
-        let mutation = Some(mutation);
-        assert!(!loses_mail(model));
-        assert!(loses_mail(DeposedActive { mutation, ..model }));
+        assert!(loses_mail(DeposedActive { mutations, ..model }));
+    }
+}
+
+#[test]
+fn two_rules_back_up_the_promise() {
+    use Mutation::*;
+    let keeps_running = DeposedActive {
+        active_may_restart: false,
+        ..TWO_ACKERS
+    };
+    let holder_stays = DeposedActive {
+        holder_may_die: false,
+        ..ONE_ACKER
+    };
+    for (model, mutations) in [
+        (keeps_running, &[RaisesVersion, StaysTrusted]),
+        (holder_stays, &[RaisesVersion, OnlyActiveAwaitsThirdCopy]),
+    ] {
+        assert!(!loses_mail(DeposedActive {
+            mutations: &[RaisesVersion],
+            ..model
+        }));
+        assert!(loses_mail(DeposedActive { mutations, ..model }));
     }
 }
 
@@ -59,15 +74,4 @@ fn with_one_acker_a_restart_loses_mail() {
         active_may_restart: true,
         ..ONE_ACKER
     }));
-}
-
-/// It lists this one too: the swap takes the version that was to show the restore.
-#[test]
-fn being_superseded_during_a_swap_can_lose_mail() {
-    for model in [ONE_ACKER, TWO_ACKERS] {
-        assert!(loses_mail(DeposedActive {
-            answers_may_lag: true,
-            ..model
-        }));
-    }
 }

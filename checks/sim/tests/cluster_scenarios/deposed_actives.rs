@@ -7,6 +7,14 @@ use super::*;
 
 type Event = fn(&mut Cluster, [NodeId; 3]);
 
+fn forget_failover(cluster: &mut Cluster, [_, holder, emptied]: [NodeId; 3]) {
+    cluster.kill(holder);
+    cluster.replace_folder(emptied);
+    cluster.restore_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.heal_network();
+}
+
 /// The deposed active waits beside the new folder. The `event` must not end that wait.
 fn keeps_the_later_mail(event: Event) {
     keeps_the_later_mail_after(|_, _| {}, event);
@@ -18,11 +26,7 @@ fn keeps_the_later_mail_after(before_new_folder: Event, event: Event) {
         cluster.isolate(old);
         cluster.cut_off_coordinator(old);
         assert_delivers_within(cluster, holder, 4 * SECOND);
-        cluster.kill(holder);
-        cluster.replace_folder(emptied);
-        cluster.restore_coordinator();
-        cluster.reconnect_coordinator();
-        cluster.heal_network();
+        forget_failover(cluster, nodes);
         before_new_folder(cluster, nodes);
         cluster.start(emptied);
         cluster.run_for(5 * SECOND);
@@ -116,4 +120,34 @@ fn the_wait_outlasts_a_clean_stop_while_the_new_folder_catches_up() {
         cluster.start(old);
     };
     keeps_the_later_mail_after(stop_early, |_, _| {});
+}
+
+/// Its own swap raises the record's version, so only the epoch can show the restore.
+#[test]
+fn an_active_with_one_acker_waits_if_it_is_deposed_during_a_swap() {
+    let script = |cluster: &mut Cluster, nodes @ [old, holder, emptied]: [NodeId; 3]| {
+        cluster.kill(holder);
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().ackers == [emptied]));
+        cluster.run_for(SECOND);
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, holder, 8 * SECOND);
+        forget_failover(cluster, nodes);
+        cluster.run_for(2 * SECOND);
+        cluster.start(emptied);
+        let has_caught_up = |it: &Cluster| it.status(emptied).is_some_and(|its| its.caught_up);
+        assert!(cluster.run_until(8 * SECOND, has_caught_up));
+        // With some seeds, the swap that names the new folder is then on its way, and its answer is lost.
+        cluster.run_for(Duration::from_millis(1));
+        cluster.cut_off_coordinator(old);
+        depose_and_die(cluster, nodes);
+        cluster.reconnect_coordinator();
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    };
+    scenario(script);
 }

@@ -194,6 +194,13 @@ impl Context {
         keeps
     }
 
+    /// Promises the epoch after that one, to whoever has claimed it.
+    pub fn renounce(&mut self, epoch: Epoch) {
+        if self.promised() <= epoch {
+            self.promised = (Epoch(epoch.0.saturating_add(1)), None);
+        }
+    }
+
     pub fn has_promised(&self, epoch: Epoch, leader: (NodeId, InstanceId)) -> bool {
         self.promised == (epoch, Some(leader))
     }

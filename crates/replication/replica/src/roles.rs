@@ -263,9 +263,8 @@ impl Role {
                 let reason = "a copy has promised to obey another";
                 match self {
                     Self::Active(active) if active.is_published() => {
-                        // That took a later record. If the coordinator lacks it, the next claim is doubted.
-                        let later = active.assignment.version.saturating_add(1);
-                        cx.highest_version = cx.highest_version.max(later);
+                        // That took a later epoch. If the coordinator lacks it, the next claim is doubted.
+                        cx.renounce(epoch);
                         self.resign(cx, reason);
                     }
                     // The same answer may meet the next claim, and the one after.
