@@ -39,7 +39,7 @@ Nearly every p99 to save was over 50 ms, also without a fault (50 before, 60 aft
 | after | 118 | 91 | 384 | 319 | 366 | 180 | 335 | 380 |
 
 **At the full rate.** Then one fleet at a time had 32 quiet cores: three runs of 3026e52c in turn with three of 633bdd2. Both kept up with 7,080 operations
-a second. These are the medians in ms, with 633bdd2 first. [Every run's figures](../docs/reference/performance.md#a-fleets-shape-with-one-sick-server) are in the manual.
+a second. These are the medians in ms, with 633bdd2 first. Every run's figures are in `git show ec6ae22c:docs/reference/performance.md`.
 
 | | no fault | 100 I/Os | stalls | pause | kill |
 |---|--:|--:|--:|--:|--:|
