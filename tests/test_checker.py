@@ -209,6 +209,17 @@ class Checker(unittest.TestCase):
         self.finds("wrong flags", save(0, "a"), inbox(2, a=1, flags=("$Work",)))
         self.finds("wrong flags", *added, at(4, Move, subjects=("a",)), archive(6, a=1))
 
+    def test_a_listing_that_cannot_show_a_flag_must_still_be_current(self):
+        def blind(time):
+            listing = inbox(time, a=1)
+            listing.hidden_flags = ("\\Deleted",)
+            return listing
+
+        marked = save(0, "a"), at(2, Store, subjects=("a",), flag="\\Deleted")
+        self.finds(None, *marked, blind(4))
+        self.finds("wrong flags", *marked, inbox(4, a=1))
+        self.finds("should not be there", *marked, at(4, Expunge, subjects=("a",)), blind(6))
+
     def test_catches_unstable_uids(self):
         expunged = save(0, "a"), inbox(2, a=1), at(4, Expunge, subjects=("a",))
         self.finds("UID changed", save(0, "a"), inbox(2, a=1), inbox(4, a=2))

@@ -83,6 +83,8 @@ class Read(Exchange):
 class Listing(Read):
     # (uid, subject, flags) for the whole folder.
     messages: list = field(default_factory=list)
+    # Flags that its protocol cannot show.
+    hidden_flags: tuple = ()
 
 
 @dataclass(eq=False)

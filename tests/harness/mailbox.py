@@ -193,7 +193,8 @@ class Mailbox:
         known = self.known(life, listing.start)
         oldest = max(known, 1) if life.uid and life.uid <= newest else known
         sent = sum(change.start <= listing.end for change in life.changes)
-        fitting = [n for n in range(oldest, sent + 1) if life.versions[n] == flags]
+        versions = enumerate(life.versions[oldest : sent + 1], oldest)
+        fitting = [n for n, it in versions if (it and it.difference(listing.hidden_flags)) == flags]
         if not fitting:
             if flags is None:
                 kind = "lost or stale" if known else "gap in the commit order"

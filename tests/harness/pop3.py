@@ -108,7 +108,7 @@ class Collector(Client):
             self.log_in()
             self.list()
             self.close()
-        with self.recording(Listing, validity=self.validity) as listing:
+        with self.recording(Listing, validity=self.validity, hidden_flags=("\\Deleted",)) as listing:
             self.pop3 = Pop3(self.node.entry["pop3"], self.user)
             for number, name in self.pop3.listing("UIDL").items():
                 self.validity = listing.validity = int(name[8:], 16)
