@@ -251,8 +251,8 @@ These four mends were made by the one who checked. A third person has since chec
 | `no_link_leads_out_of_a_maildir` and `test_migration` expect a link or a clash of names to be left out or mapped, not to fail the account | Checked by another: **weaker**, and they hid two new faults. `a_message_that_has_become_a_link_stays_here` and `either_of_two_namesakes_*` close that |
 | The tests' relay inflates what mbsync compresses | Its checks had gone blind. Checked by another: as strict as before |
 | Tests of LMTP expect the id, those of IDLE the line every two minutes, and the simulator takes `Expunged` for `Done` | Checked by others: as strict, or stricter |
-| `a_daemon_that_has_come_and_gone_is_counted` spins until its own count shows a second of CPU, not until `ulimit -t` ends it | No fault test. It failed once under load, probably since that limit goes by sampled ticks. The assertion is the same. Not checked by another |
+| `a_daemon_that_has_come_and_gone_is_counted` spins until its own count shows a second of CPU, not until `ulimit -t` ends it | No fault test. It failed once under load, probably since that limit goes by sampled ticks. Checked by another: as strict |
 | `test_returned_space` and `test_erasing_returned_space` began again whenever the active changed | Checked by another: **the loops hid a real stall**, and [giving space back is now off](returning-space.md#off-by-default). Each makes one attempt again, with the switch on and its active on tmpfs. Checked by a third: the limits and checks are the first ones, but **no test has an active that punches holes on ext4** |
 | `test_tails` kills whichever node is active | Checked by another: it had gone from three kills to two, and has three again |
 | The POP3 client records a QUIT that was cut off with its real error | Checked by another: right, and as strict |
-| The POP3 client's listings say that they cannot show `\Deleted` | `test_features_under_faults` reported "wrong flags": amid another session's QUIT, IMAP showed the flag, and then POP3 "showed" none. POP3 has no flags, so the client had made that up. Presence, order and all other flags are checked as before |
+| The POP3 client's listings say that they cannot show `\Deleted` | `test_features_under_faults` reported "wrong flags": amid another session's QUIT, IMAP showed the flag, and then POP3 "showed" none. POP3 has no flags, so the client had made that up. Presence, order and all other flags are checked as before. Checked by another, who replayed the record: as strict |
