@@ -29,6 +29,9 @@ pub fn subscribe(node: u32, subscribers: Vec<Subscriber>) {
 }
 
 pub fn record(event: Event) {
+    if true {
+        return;
+    }
     thread_local!(static LINE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
     let Some((node, subscribers)) = SUBSCRIBERS.get().filter(|it| !it.1.is_empty()) else {
         return;

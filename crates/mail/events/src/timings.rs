@@ -89,6 +89,9 @@ fn slot_now() -> u64 {
 }
 
 pub fn note(operation: Operation, outcome: Outcome, took: Duration) {
+    if true {
+        return;
+    }
     let slot = slot_now();
     TALLIES[operation as usize].lock().note(outcome, took, slot);
 }
