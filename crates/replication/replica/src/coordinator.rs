@@ -71,6 +71,7 @@ pub(crate) struct Coordinator {
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,
+    reads_before_swapping: bool,
     /// Two, since hints may pass each other.
     last_hints: [Option<u64>; 2],
     in_flight: Option<CoordinatorRequest>,
@@ -83,6 +84,11 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn refresh(&mut self) {
         self.wants_read = true;
+    }
+
+    /// The next request is a read, even while a swap is proposed.
+    pub fn read_next(&mut self) {
+        self.reads_before_swapping = true;
     }
 
     /// A watch has shown the record with this version. It shows one twice only after reconnecting.
@@ -161,7 +167,8 @@ impl Coordinator {
             return None;
         }
         self.wants_read = false;
-        self.in_flight = Some(match self.proposal.clone() {
+        let reads = std::mem::take(&mut self.reads_before_swapping);
+        self.in_flight = Some(match self.proposal.clone().filter(|_| !reads) {
             Some((expected, new)) => CoordinatorRequest::Swap { expected, new },
             None => CoordinatorRequest::Read,
         });

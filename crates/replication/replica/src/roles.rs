@@ -136,7 +136,7 @@ impl Role {
         }
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.
-            (Answer::Failed, Self::Active(_)) => {}
+            (Answer::Failed, Self::Active(active)) => active.request_failed(cx),
             (Answer::Failed, _) => cx.coordinator.withdraw(),
             (Answer::Swapped(assignment), Self::Active(active))
                 if assignment.epoch == active.epoch() =>
@@ -166,9 +166,12 @@ impl Role {
         {
             passive.warn_of_old_record(cx);
         }
+        if let Self::Active(active) = self {
+            active.record_read(cx, current);
+        }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),
-            Self::Active(active) => Some(&active.assignment),
+            Self::Active(active) if active.recorded() != current => Some(&active.assignment),
             _ => None,
         };
         if let Some(ours) = ours.filter(|&ours| ours != current && current.epoch <= ours.epoch) {

@@ -1,0 +1,42 @@
+//! An heir serves although its publication is refused (`active/standing_in.rs`).
+
+use crate::Sight::HeirServesUnpublished;
+use crate::record::{Node, Record};
+use crate::world::World;
+use crate::{Budget, Mutation, Scenario};
+
+pub const HEIR_AND_LIAR: Scenario = Scenario {
+    name: "an heir and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 2,
+        lies: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    has_heirs: true,
+    tells_instances_apart: true,
+    sights: &[HeirServesUnpublished],
+    ..Scenario::PLAIN
+};
+
+pub const HEIR_AND_RESTORE: Scenario = Scenario {
+    name: "an heir, a noticed restore and a move with two copies absent",
+    has_heirs: true,
+    sights: &[HeirServesUnpublished],
+    ..crate::scenarios::REBUILD_AND_RESTORE
+};
+
+impl World {
+    pub(crate) fn stand_in_record(&self, scenario: &Scenario, me: Node) -> Option<Record> {
+        let (claim, swap) = (self[me].active()?.record, self[me].proposal?);
+        let version = claim.version;
+        let is_read = self.record == claim || scenario.has(Mutation::StandInWithoutRead);
+        (is_read && claim.heir.is_some() && scenario.may_stand_in(claim, swap.new)).then_some(
+            Record {
+                version,
+                ..swap.new
+            },
+        )
+    }
+}
