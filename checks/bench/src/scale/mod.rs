@@ -123,6 +123,8 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     fleet.read_back().await?;
     println!("all {MAIL_USERS} messages were read back");
     fleet.print_status("with a dead node").await?;
+    // Or the next caller would share the last one's answer.
+    sleep(Duration::from_secs(2)).await;
     fleet.nodes.pause_last()?;
     fleet.print_status("as another is paused").await?;
     Ok(true)

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-pub(crate) use crate::copy_work::{Need, Work};
 use crate::disk::Backlog;
 use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
@@ -40,7 +39,6 @@ pub(crate) struct HostedCopy {
     pub alarm_set: Notify,
     /// The coordinator's record has changed.
     pub reassigned: Notify,
-    pub startup: crate::startup::Startup,
 }
 
 struct State {
@@ -72,6 +70,23 @@ struct Outgoing {
     words: Vec<(Recipient, Word)>,
 }
 
+/// Something for a copy to deal with.
+pub(crate) enum Work {
+    Input(Input),
+    /// For one opening alone.
+    Result(u64, Input),
+    /// The same, with the number of the request to the coordinator that it answers.
+    Answer(u64, u64, Input),
+    Question(Question, Asker),
+}
+
+pub(crate) enum Need {
+    Nothing,
+    Ticks,
+    /// The copy has failed, and its last request has ended.
+    Reopening(StoreError),
+}
+
 impl HostedCopy {
     pub fn new(id: DatabaseId) -> Arc<Self> {
         let state = State {
@@ -87,7 +102,6 @@ impl HostedCopy {
             stirred: Notify::new(),
             alarm_set: Notify::new(),
             reassigned: Notify::new(),
-            startup: Default::default(),
         })
     }
 
@@ -305,7 +319,6 @@ impl HostedCopy {
         if open.database.replica().is_far_behind() {
             host.0.volumes.of(self.id).queue.hurry(Backlog::Lag);
         }
-        self.startup.note(open.database.replica());
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
             host.route(self.id).update(|it| it.believe(host.me()));
@@ -338,10 +351,8 @@ impl HostedCopy {
             Action::Coordinator(request) => {
                 let (copy, to) = handles();
                 let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;
-                let is_starting = self.startup.includes(&request);
                 host.0.runtime.spawn(async move {
-                    let reply = to.ask_coordinator(copy.id, request, is_starting).await;
-                    let input = Input::Coordinator(reply);
+                    let input = Input::Coordinator(to.ask_coordinator(copy.id, request).await);
                     copy.post(to, Work::Answer(generation, number, input));
                 });
             }

@@ -9,7 +9,6 @@ mod clock;
 mod confirmed;
 mod copies;
 mod copy;
-mod copy_work;
 mod disk;
 mod forcing;
 mod health;

@@ -121,7 +121,7 @@ impl Host {
     }
 
     async fn read_assignment(&self, database: DatabaseId) -> Option<Assignment> {
-        let reply = self.ask_coordinator(database, CoordinatorRequest::Read, false);
+        let reply = self.ask_coordinator(database, CoordinatorRequest::Read);
         reply.await.map(|reply| reply.assignment)
     }
 

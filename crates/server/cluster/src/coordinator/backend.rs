@@ -95,10 +95,11 @@ impl Backend {
     pub fn new(
         address: CoordinatorAddress,
         made: ConnectionCount,
+        start_ends: tokio::time::Instant,
     ) -> Result<Self, CoordinatorError> {
         match address {
             CoordinatorAddress::Etcd { urls, tls } => {
-                etcd::Client::new(urls, tls, made).map(Self::Etcd)
+                etcd::Client::new(urls, tls, made, start_ends).map(Self::Etcd)
             }
             CoordinatorAddress::BuiltIn { address, secret } => {
                 built_in::Client::new(address, secret, made).map(Self::BuiltIn)

@@ -16,11 +16,14 @@ use super::queue::{Priority, Queue};
 use super::records::{Commits, Keys, Record};
 use super::restores::Sighting;
 use super::upkeep::Warnings;
+use super::watching::slowdown;
 use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
 
 /// For a whole call, however many round trips it takes.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A fleet's start is given 10 s among 48 nodes, and 29 s from 120.
+const START_PER_SIZE_STEP: Duration = Duration::from_millis(1500);
 
 /// A node's handle on the coordinator. It connects when first used, and again after any failure.
 /// Every call ends within 1.5 s.
@@ -30,6 +33,7 @@ pub struct Coordinator(Arc<Shared>);
 struct Shared {
     backend: Arc<Backend>,
     queue: Queue,
+    start_ends: Instant,
     connections: ConnectionCount,
     layout: Layout,
     keys: Keys,
@@ -45,9 +49,11 @@ impl Coordinator {
     pub fn new(address: CoordinatorAddress, layout: Layout) -> Result<Self, CoordinatorError> {
         layout.validate()?;
         let connections = ConnectionCount::default();
-        let backend = Arc::new(Backend::new(address, connections.clone())?);
+        let start_ends = Instant::now() + START_PER_SIZE_STEP * (slowdown(layout.nodes.len()) - 1);
+        let backend = Arc::new(Backend::new(address, connections.clone(), start_ends)?);
         Ok(Self(Arc::new(Shared {
-            queue: Queue::new(backend.clone(), connections.subscribe(), layout.nodes.len()),
+            queue: Queue::new(backend.clone(), connections.subscribe()),
+            start_ends,
             backend,
             connections,
             keys: Keys::new(&layout),
@@ -59,6 +65,11 @@ impl Coordinator {
             watch_doubted: watch::Sender::new(()),
             orders: watch::Sender::default(),
         })))
+    }
+
+    /// Until then, a large fleet may be starting as a whole. Among fewer than 12 nodes it is in the past.
+    pub fn start_ends(&self) -> Instant {
+        self.0.start_ends
     }
 
     /// Stores the layout if the coordinator has none, and otherwise checks that it is the same.
@@ -108,22 +119,6 @@ impl Coordinator {
         database: DatabaseId,
         request: CoordinatorRequest,
     ) -> Result<CoordinatorReply, CoordinatorError> {
-        self.ask_for_copy(database, request, false).await
-    }
-
-    /// Until then, a large fleet may be starting as a whole. In a small one that is over at once.
-    pub fn start_ends(&self) -> Instant {
-        self.0.queue.start_ends()
-    }
-
-    /// Like [`Self::ask`]. In a large fleet, the request of a copy that `is_starting` may wait up to
-    /// 0.7 s for those of the node's other copies.
-    pub async fn ask_for_copy(
-        &self,
-        database: DatabaseId,
-        request: CoordinatorRequest,
-        is_starting: bool,
-    ) -> Result<CoordinatorReply, CoordinatorError> {
         let deadline = Instant::now() + CALL_TIMEOUT;
         self.check_database(database)?;
         let Shared { layout, keys, .. } = &*self.0;
@@ -137,14 +132,13 @@ impl Coordinator {
             CoordinatorRequest::Read => None,
             CoordinatorRequest::Swap { expected, new } => Some((expected, new)),
         };
-        let activates = change.is_some_and(|(old, new)| {
-            (old.epoch, old.published_epoch) != (new.epoch, new.published_epoch)
-        });
-        let priority = match (activates, is_starting) {
-            (true, false) => Priority::Activation,
-            (true, true) => Priority::FirstActivation,
-            (false, false) => Priority::Ordinary,
-            (false, true) => Priority::Starting,
+        let priority = match change {
+            Some((old, new))
+                if (old.epoch, old.published_epoch) != (new.epoch, new.published_epoch) =>
+            {
+                Priority::Activation
+            }
+            _ => Priority::Ordinary,
         };
         let gets = |copies: &[NodeId]| {
             let notes = copies.iter().map(|node| keys.commits(*node));

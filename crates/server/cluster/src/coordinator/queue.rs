@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::CoordinatorError;
 use super::backend::{Backend, Batch, Progress, Transaction, Values};
 use super::client::CALL_TIMEOUT;
-use super::watching::slowdown;
 
 /// Further callers wait for room, until their deadline.
 const MAX_WAITING_A_LANE: usize = 1024;
@@ -28,21 +27,11 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 /// Each time-out doubles that wait, up to this.
 const LAST_BACKOFF: Duration = Duration::from_secs(1);
 
-/// All nodes may start at once, and etcd sends each batch of writes to every one of them. So in a large
-/// fleet the requests of copies that are starting gather. These are for each step of the fleet's size.
-const GATHER_READS_FOR: Duration = Duration::from_millis(20);
-const GATHER_WRITES_FOR: Duration = Duration::from_millis(60);
-const START_LASTS: Duration = Duration::from_millis(1500);
-const MAX_GATHERING: Duration = Duration::from_millis(700);
-
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Priority {
     /// Mail waits for it.
     Activation,
     Ordinary,
-    /// The same two for a copy that is starting. Only these are ever held back.
-    FirstActivation,
-    Starting,
 }
 
 type Outcome = Result<(Values, Option<Progress>), CoordinatorError>;
@@ -56,27 +45,17 @@ struct Request {
 pub(super) struct Queue {
     backend: Arc<Backend>,
     connections: watch::Receiver<u64>,
-    size_steps: u32,
-    start_ends: Instant,
     /// By priority, and by whether they write. Each has a task from its first use.
-    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 4],
+    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 2],
 }
 
 impl Queue {
-    pub fn new(backend: Arc<Backend>, connections: watch::Receiver<u64>, nodes: usize) -> Self {
-        let size_steps = slowdown(nodes) - 1;
+    pub fn new(backend: Arc<Backend>, connections: watch::Receiver<u64>) -> Self {
         Self {
-            size_steps,
-            start_ends: Instant::now() + START_LASTS * size_steps,
             backend,
             connections,
             lanes: Default::default(),
         }
-    }
-
-    /// In a small cluster, it is when the node started.
-    pub fn start_ends(&self) -> Instant {
-        self.start_ends
     }
 
     /// If the caller stops waiting before it has been sent, it never is.
@@ -92,13 +71,7 @@ impl Queue {
         let lane = &self.lanes[priority as usize][usize::from(transaction.swap.is_some())];
         let lane = lane.get_or_init(|| {
             let (sender, requests) = mpsc::channel(MAX_WAITING_A_LANE);
-            let step = match priority {
-                Priority::Activation | Priority::Ordinary => Duration::ZERO,
-                _ if transaction.swap.is_some() => GATHER_WRITES_FOR,
-                _ => GATHER_READS_FOR,
-            };
             tokio::spawn(run_lane(
-                (MAX_GATHERING.min(step * self.size_steps), self.start_ends),
                 self.backend.clone(),
                 self.connections.clone(),
                 requests,
@@ -121,16 +94,12 @@ impl Queue {
 }
 
 async fn run_lane(
-    (gathering, start_ends): (Duration, Instant),
     backend: Arc<Backend>,
     mut connections: watch::Receiver<u64>,
     mut requests: mpsc::Receiver<Request>,
 ) {
     let (mut waiting, mut sending, mut backoff) = (Vec::new(), JoinSet::new(), FIRST_BACKOFF);
     while !waiting.is_empty() || requests.recv_many(&mut waiting, 1).await > 0 {
-        if waiting.len() == 1 && !gathering.is_zero() && Instant::now() < start_ends {
-            sleep(with_jitter(gathering)).await;
-        }
         // One event, such as a dead node, stirs many copies.
         tokio::task::yield_now().await;
         let room = MAX_WAITING_A_LANE - waiting.len();

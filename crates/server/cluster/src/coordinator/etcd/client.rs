@@ -24,8 +24,9 @@ impl Client {
         urls: Vec<String>,
         tls: Option<Connector>,
         made: ConnectionCount,
+        start_ends: tokio::time::Instant,
     ) -> Result<Self, CoordinatorError> {
-        let endpoints = Arc::new(Endpoints::new(urls, tls, made)?);
+        let endpoints = Arc::new(Endpoints::new(urls, tls, made, start_ends)?);
         Ok(Self { endpoints })
     }
 

@@ -12,7 +12,7 @@ use candor_dial::{Destination, Race};
 use candor_tls::Connector;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 use tonic::transport::Endpoint;
 
@@ -24,6 +24,9 @@ use crate::coordinator::backend::ConnectionCount;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// However many servers hang, all URLs have been tried by then.
 const TRY_ALL_URLS_WITHIN: Duration = Duration::from_millis(750);
+/// While a large fleet starts, a late answer mostly means a busy etcd, and asking a second member would
+/// double its work: `journal/a-fleet-on-a-small-etcd.md`. This still leaves a call time to get past a hung one.
+const HEAD_START_IN_FLEET_START: Duration = Duration::from_millis(1200);
 const TRY_ALL_ADDRESSES_WITHIN: Duration = Duration::from_millis(500);
 /// How long a vote waits for servers that could still change it.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,6 +35,7 @@ pub struct Endpoints {
     urls: Vec<Arc<Url>>,
     race: Race,
     chosen: Mutex<Option<ClusterId>>,
+    start_ends: Instant,
 }
 
 struct Url {
@@ -147,6 +151,7 @@ impl Endpoints {
         urls: Vec<String>,
         tls: Option<Connector>,
         made: ConnectionCount,
+        start_ends: Instant,
     ) -> Result<Self, CoordinatorError> {
         if urls.is_empty() {
             return Err(CoordinatorError::BadAddress {
@@ -159,6 +164,7 @@ impl Endpoints {
             urls: urls.into_iter().map(url).collect::<Result<_, _>>()?,
             race: Race::default(),
             chosen: Mutex::default(),
+            start_ends,
         })
     }
 
@@ -188,7 +194,15 @@ impl Endpoints {
             let outcome = url.race.run(&servers, TRY_ALL_ADDRESSES_WITHIN, ask).await;
             outcome.map_err(|causes| failure(causes.join(", ")))
         };
-        let outcome = self.race.run(&self.urls, TRY_ALL_URLS_WITHIN, ask_url);
+        let try_all_within = match Instant::now() < self.start_ends {
+            true => {
+                // A working etcd has no more hung members than this.
+                let (urls, most_hung) = (self.urls.len() as u32, (self.urls.len() as u32 - 1) / 2);
+                HEAD_START_IN_FLEET_START * urls / most_hung.max(1)
+            }
+            false => TRY_ALL_URLS_WITHIN,
+        };
+        let outcome = self.race.run(&self.urls, try_all_within, ask_url);
         (outcome.await).map_err(|failures| CoordinatorError::Unavailable(failures.join("; ")))
     }
 
