@@ -81,6 +81,10 @@ impl Cluster {
         self.coordinator.room = [Room::ForOneSwap, Room::None][self.random.random_range(0..2)];
     }
 
+    pub fn leave_room_for_one_swap(&mut self) {
+        self.coordinator.room = Room::ForOneSwap;
+    }
+
     /// It works for every node again. A watch that reconnects reports the record that it finds.
     pub fn reconnect_coordinator(&mut self) {
         self.reconnect_coordinator_without_hints();

@@ -51,13 +51,14 @@ fn mail_flows_if_the_coordinator_fills_between_a_claim_and_publishing() {
     });
 }
 
+/// The claim is the write that fills the coordinator: it takes effect, and its answer is an error.
 fn fill_during_switchover(cluster: &mut Cluster, heir: NodeId) {
     let epoch = cluster.assignment().epoch;
+    cluster.leave_room_for_one_swap();
     cluster.switch_over(heir);
     assert!(cluster.run_until(SECOND, |it| it.assignment().epoch > epoch));
-    cluster.fill_coordinator();
     cluster.run_for(SECOND);
-    assert_delivers_within(cluster, heir, 5 * SECOND);
+    assert_delivers_within(cluster, heir, 2 * SECOND);
     assert_eq!(cluster.assignment().published_epoch, epoch);
 }
 

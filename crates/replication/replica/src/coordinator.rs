@@ -71,7 +71,8 @@ pub(crate) struct Coordinator {
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,
-    reads_before_swapping: bool,
+    /// An heir's swap has failed, and a read is to tell how it ended. A full etcd still answers those.
+    is_checking_swap: bool,
     /// Two, since hints may pass each other.
     last_hints: [Option<u64>; 2],
     in_flight: Option<CoordinatorRequest>,
@@ -86,9 +87,8 @@ impl Coordinator {
         self.wants_read = true;
     }
 
-    /// The next request is a read, even while a swap is proposed.
-    pub fn read_next(&mut self) {
-        self.reads_before_swapping = true;
+    pub fn is_checking_swap(&self) -> bool {
+        self.is_checking_swap
     }
 
     /// A watch has shown the record with this version. It shows one twice only after reconnecting.
@@ -119,6 +119,7 @@ impl Coordinator {
     /// Stops repeating the swap. It may still have happened, or happen yet.
     pub fn withdraw(&mut self) {
         self.wants_read |= self.proposal.take().is_some();
+        self.is_checking_swap = false;
     }
 
     /// Its last request did not fail.
@@ -167,8 +168,8 @@ impl Coordinator {
             return None;
         }
         self.wants_read = false;
-        let reads = std::mem::take(&mut self.reads_before_swapping);
-        self.in_flight = Some(match self.proposal.clone().filter(|_| !reads) {
+        let swap = self.proposal.clone().filter(|_| !self.is_checking_swap);
+        self.in_flight = Some(match swap {
             Some((expected, new)) => CoordinatorRequest::Swap { expected, new },
             None => CoordinatorRequest::Read,
         });
@@ -180,7 +181,10 @@ impl Coordinator {
         let Some(request) = self.in_flight.take() else {
             return Answer::Failed;
         };
+        let was_checking = std::mem::take(&mut self.is_checking_swap);
         let Some(reply) = reply else {
+            self.is_checking_swap = matches!(request, CoordinatorRequest::Swap { .. })
+                && (self.proposal.as_ref()).is_some_and(|(old, new)| old.is_heirs_swap_to(new));
             (self.wants_read, self.not_before) = (true, now + RETRY_AFTER);
             (self.answered_at, self.written_at) = (None, None);
             return Answer::Failed;
@@ -197,6 +201,12 @@ impl Coordinator {
                 }
                 Answer::Current(reply.assignment)
             }
+            CoordinatorRequest::Read if was_checking => {
+                match self.proposal.take_if(|(_, new)| *new == reply.assignment) {
+                    Some((_, new)) => Answer::Swapped(new),
+                    None => Answer::Refused(reply.assignment),
+                }
+            }
             CoordinatorRequest::Read => Answer::Current(reply.assignment),
         }
     }
@@ -206,5 +216,7 @@ pub(crate) enum Answer {
     Failed,
     /// The proposal is now the record.
     Swapped(Assignment),
+    /// An heir's swap has failed, and a later read shows this other record. The proposal stays.
+    Refused(Assignment),
     Current(Assignment),
 }

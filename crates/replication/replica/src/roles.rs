@@ -127,7 +127,8 @@ impl Role {
     }
 
     pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
-        if let Answer::Swapped(record) | Answer::Current(record) = &answer {
+        if let Answer::Swapped(record) | Answer::Refused(record) | Answer::Current(record) = &answer
+        {
             cx.raise_placement_if_forgotten_by(record);
             if record.placement_number >= cx.placement.number || cx.is_placement_void_under(record)
             {
@@ -136,8 +137,16 @@ impl Role {
         }
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.
-            (Answer::Failed, Self::Active(active)) => active.request_failed(cx),
+            (Answer::Failed, Self::Active(_)) => {}
+            (Answer::Failed, _) if cx.coordinator.is_checking_swap() => {}
             (Answer::Failed, _) => cx.coordinator.withdraw(),
+            (Answer::Refused(current), role) => {
+                match role {
+                    Self::Active(active) => active.stand_in(cx),
+                    _ => cx.coordinator.withdraw(),
+                }
+                self.observe(cx, &current);
+            }
             (Answer::Swapped(assignment), Self::Active(active))
                 if assignment.epoch == active.epoch() =>
             {
@@ -165,9 +174,6 @@ impl Role {
             && found < expected
         {
             passive.warn_of_old_record(cx);
-        }
-        if let Self::Active(active) = self {
-            active.record_read(cx, current);
         }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),

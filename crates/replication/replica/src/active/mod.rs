@@ -46,7 +46,6 @@ const REFRESH_ACKS_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Active {
     /// The record as this copy last wrote it.
     pub assignment: Assignment,
-    has_failed_to_publish: bool,
     /// Set while an heir acts on a publication that may not have been written.
     unpublished_claim: Option<Assignment>,
     /// The end of the record that opened the epoch.
@@ -97,7 +96,6 @@ impl Active {
             ackers: Ackers::default(),
             divergences: BTreeMap::new(),
             mover: Mover::default(),
-            has_failed_to_publish: false,
             unpublished_claim: None,
             watch_probe: None,
             waiver_ended: None,

@@ -5,26 +5,16 @@ use crate::Assignment;
 use crate::context::Context;
 
 impl Active {
-    fn stand_in(&self, cx: &Context) -> Option<Assignment> {
-        self.assignment.stand_in_for(cx.coordinator.proposal()?)
-    }
-
-    pub fn request_failed(&mut self, cx: &mut Context) {
-        if self.stand_in(cx).is_some() {
-            self.has_failed_to_publish = true;
-            cx.coordinator.read_next();
-        }
-    }
-
-    /// A read that was sent after the epoch was opened shows what the swap would have: that no restore
-    /// has undone the claim. The swap stays proposed, and nothing else can be until it is answered.
-    pub fn record_read(&mut self, cx: &mut Context, current: &Assignment) {
-        if std::mem::take(&mut self.has_failed_to_publish)
-            && *current == self.assignment
-            && let Some(stand_in) = self.stand_in(cx)
+    /// Call it on a read that was sent after the epoch was opened. If that has the claim, it shows what
+    /// the swap would have: that no restore has undone it. The swap stays proposed, so nothing else can be.
+    pub fn stand_in(&mut self, cx: &mut Context) {
+        if !self.is_in_doubt(cx)
+            && let Some(publication) = cx.coordinator.proposal()
+            && let Some(stand_in) = self.assignment.stand_in_for(publication)
         {
+            let claim = self.assignment.clone();
             self.swapped(cx, stand_in);
-            self.unpublished_claim = Some(current.clone());
+            self.unpublished_claim = Some(claim);
         }
     }
 

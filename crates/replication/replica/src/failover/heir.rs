@@ -45,6 +45,11 @@ impl Assignment {
         })
     }
 
+    /// Whether it is an heir's claim, or its publication.
+    pub(crate) fn is_heirs_swap_to(&self, new: &Self) -> bool {
+        (self.heir.is_none() && new.heir.is_some()) || self.stand_in_for(new).is_some()
+    }
+
     /// Nothing has been committed in any later one.
     pub(crate) fn last_epoch_with_mail(&self) -> Epoch {
         Epoch((self.published_epoch.0).saturating_add(self.heir.is_some().into()))
