@@ -13,7 +13,7 @@ The claim deposed the active, and nobody could publish.
 **Left.** As for [dropping an acker](../a-full-coordinator.md): if etcd fills or dies in the round trips between the trial and publishing, the database waits for it.
 An epoch takes two writes, and the first must depose the old active. A switchover that an operator orders makes no trial.
 
-**Ways to close that.** Only the last was built, and it was not kept.
+**Ways to close that.** For a full etcd, [a later design](../a-switchover-in-one-write.md) did. These came before it.
 
 - *The old active goes on.* By then the others have promised the new epoch and opened it. A publishing write that failed may still be applied, so only another write could call it off.
 - *One write, after the fence.* The same: if its outcome is unknown, neither copy may serve.
