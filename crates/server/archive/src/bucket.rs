@@ -19,6 +19,7 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::CredentialsFile;
 use crate::{ArchiveError, Flaw, Result, UnixMs};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -95,7 +96,10 @@ impl Bucket {
             ..RetryConfig::default()
         };
         // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.
-        let s3 = AmazonS3Builder::from_env().with_allow_http(true);
+        let mut s3 = AmazonS3Builder::from_env().with_allow_http(true);
+        if let Some(file) = CredentialsFile::from_env() {
+            s3 = s3.with_credentials(Arc::new(file));
+        }
         // A bucket with Object Lock takes no object without a checksum.
         let s3 = s3.with_checksum_algorithm(Checksum::SHA256);
         let s3 = s3.with_bucket_name(name).with_retry(retry).build();

@@ -11,6 +11,7 @@
 
 mod bucket;
 mod completeness;
+mod credentials;
 mod error;
 mod format;
 mod history;
