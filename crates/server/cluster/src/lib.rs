@@ -10,6 +10,7 @@ mod levels;
 mod links;
 mod membership;
 mod storage_secret;
+mod ticks;
 
 pub use added_databases::{AddedDatabase, AddedDatabases};
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
@@ -30,6 +31,7 @@ pub use links::{
 };
 pub use membership::{Member, Membership, TokenHash};
 pub use storage_secret::StorageSecret;
+pub use ticks::sleep_aligned;
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {

@@ -11,6 +11,8 @@ use crate::copy::Work;
 const NOTE_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) async fn watch_assignments(host: Host) {
+    // In a cold start every record is written two or three times, and a watch would bring each write.
+    host.await_started_copies().await;
     let mut assignments = host.0.coordinator.watch();
     while let Some((database, assignment, breaks)) = assignments.recv().await {
         let (version, watched) = (assignment.version, Watched::new(breaks, &assignment));
@@ -69,7 +71,7 @@ pub(crate) async fn note_commits(host: Host) {
 
 pub(crate) async fn patrol(host: Host) {
     loop {
-        tokio::time::sleep(PATROL).await;
+        candor_cluster::sleep_aligned(PATROL).await;
         host.tell_copies(|| Input::Patrol);
         for copy in host.0.copies.values() {
             copy.announce_if_absent(&host);

@@ -122,11 +122,13 @@ impl Host {
         self.agreed_unix_seconds()
     }
 
-    /// The next few nodes by number that are up, so that each node is asked by as few.
+    /// A few nodes that are up, so that each node is asked by as few. Those that it pings come first,
+    /// since a question to any other would keep that link from dozing.
     fn clock_peers(&self) -> Vec<NodeId> {
         let mut peers = self.nodes().to_vec();
         peers.retain(|&it| it != self.me() && self.is_up(it));
-        peers.sort_by_key(|&it| (it < self.me(), it));
+        let partners = self.0.health.partners();
+        peers.sort_by_key(|&it| (!partners.contains(&it), it < self.me(), it));
         peers.truncate(MAX_OTHER_CLOCKS);
         peers
     }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+pub(crate) use crate::copy_work::{Need, Work};
 use crate::disk::Backlog;
 use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
@@ -39,6 +40,7 @@ pub(crate) struct HostedCopy {
     pub alarm_set: Notify,
     /// The coordinator's record has changed.
     pub reassigned: Notify,
+    pub startup: crate::startup::Startup,
 }
 
 struct State {
@@ -70,23 +72,6 @@ struct Outgoing {
     words: Vec<(Recipient, Word)>,
 }
 
-/// Something for a copy to deal with.
-pub(crate) enum Work {
-    Input(Input),
-    /// For one opening alone.
-    Result(u64, Input),
-    /// The same, with the number of the request to the coordinator that it answers.
-    Answer(u64, u64, Input),
-    Question(Question, Asker),
-}
-
-pub(crate) enum Need {
-    Nothing,
-    Ticks,
-    /// The copy has failed, and its last request has ended.
-    Reopening(StoreError),
-}
-
 impl HostedCopy {
     pub fn new(id: DatabaseId) -> Arc<Self> {
         let state = State {
@@ -102,6 +87,7 @@ impl HostedCopy {
             stirred: Notify::new(),
             alarm_set: Notify::new(),
             reassigned: Notify::new(),
+            startup: Default::default(),
         })
     }
 
@@ -319,6 +305,7 @@ impl HostedCopy {
         if open.database.replica().is_far_behind() {
             host.0.volumes.of(self.id).queue.hurry(Backlog::Lag);
         }
+        self.startup.note(open.database.replica());
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
             host.route(self.id).update(|it| it.believe(host.me()));
@@ -351,8 +338,10 @@ impl HostedCopy {
             Action::Coordinator(request) => {
                 let (copy, to) = handles();
                 let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;
+                let is_starting = self.startup.includes(&request);
                 host.0.runtime.spawn(async move {
-                    let input = Input::Coordinator(to.ask_coordinator(copy.id, request).await);
+                    let reply = to.ask_coordinator(copy.id, request, is_starting).await;
+                    let input = Input::Coordinator(reply);
                     copy.post(to, Work::Answer(generation, number, input));
                 });
             }

@@ -117,6 +117,6 @@ pub(crate) async fn watch_set_aside(volume: Arc<Volume>) {
         // After an error the last list stands.
         _ = on_disk(volume.clone(), |folder, _| folder.refresh()).await;
         volume.set_aside.close_old_copies();
-        tokio::time::sleep(LIST_SET_ASIDE_EVERY).await;
+        candor_cluster::sleep_aligned(LIST_SET_ASIDE_EVERY).await;
     }
 }

@@ -371,12 +371,14 @@ impl Host {
         &self,
         database: DatabaseId,
         request: CoordinatorRequest,
+        is_starting: bool,
     ) -> Option<CoordinatorReply> {
         let admission = self.0.roster.await_admission();
         tokio::time::timeout(ADMISSION_TIMEOUT, admission)
             .await
             .ok()?;
-        self.0.coordinator.ask(database, request).await.ok()
+        let asking = (self.0.coordinator).ask_for_copy(database, request, is_starting);
+        asking.await.ok()
     }
 
     pub(crate) fn route(&self, database: DatabaseId) -> &SharedRoute {

@@ -28,7 +28,7 @@ pub(crate) struct KnownNodes {
 pub(crate) async fn ask_about_removals(host: Host) {
     confirm_members(&host).await;
     for turn in 0.. {
-        sleep(ASK_EVERY).await;
+        candor_cluster::sleep_aligned(ASK_EVERY).await;
         if host.0.coordinator.is_reachable() {
             continue;
         }

@@ -121,7 +121,7 @@ impl Host {
     }
 
     async fn read_assignment(&self, database: DatabaseId) -> Option<Assignment> {
-        let reply = self.ask_coordinator(database, CoordinatorRequest::Read);
+        let reply = self.ask_coordinator(database, CoordinatorRequest::Read, false);
         reply.await.map(|reply| reply.assignment)
     }
 

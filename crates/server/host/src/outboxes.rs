@@ -14,7 +14,7 @@ impl Host {
     /// waits, this sleeps.
     pub async fn await_due_redirects(&self) -> Vec<DatabaseId> {
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
+            candor_cluster::sleep_aligned(LOOK_EVERY).await;
             let waiting = Vec::from_iter(self.0.copies.iter().filter_map(|(&id, copy)| {
                 Some((
                     id,

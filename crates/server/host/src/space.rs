@@ -31,7 +31,10 @@ pub(crate) async fn watch(host: Host, volume: Arc<Volume>) {
                 (told, told_at) = (report.fullness, now);
             }
         }
-        tokio::time::sleep(MIN_SAMPLE_GAP).await;
-        _ = tokio::time::timeout(PATROL, volume.space_is_due.notified()).await;
+        let earliest = tokio::time::Instant::now() + MIN_SAMPLE_GAP;
+        tokio::select! {
+            () = candor_cluster::sleep_aligned(PATROL) => {}
+            () = volume.space_is_due.notified() => tokio::time::sleep_until(earliest).await,
+        }
     }
 }

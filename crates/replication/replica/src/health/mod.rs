@@ -233,6 +233,11 @@ impl Health {
         self.0.lock().suspects.clone()
     }
 
+    /// The nodes that this one pings.
+    pub fn partners(&self) -> Vec<NodeId> {
+        self.0.lock().judge.partners().collect()
+    }
+
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.0.lock().suspects.contains_key(&node)
     }

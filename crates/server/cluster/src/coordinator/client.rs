@@ -108,6 +108,22 @@ impl Coordinator {
         database: DatabaseId,
         request: CoordinatorRequest,
     ) -> Result<CoordinatorReply, CoordinatorError> {
+        self.ask_for_copy(database, request, false).await
+    }
+
+    /// Until then, a large fleet may be starting as a whole. In a small one that is over at once.
+    pub fn start_ends(&self) -> Instant {
+        self.0.queue.start_ends()
+    }
+
+    /// Like [`Self::ask`]. In a large fleet, the request of a copy that `is_starting` may wait up to
+    /// 0.7 s for those of the node's other copies.
+    pub async fn ask_for_copy(
+        &self,
+        database: DatabaseId,
+        request: CoordinatorRequest,
+        is_starting: bool,
+    ) -> Result<CoordinatorReply, CoordinatorError> {
         let deadline = Instant::now() + CALL_TIMEOUT;
         self.check_database(database)?;
         let Shared { layout, keys, .. } = &*self.0;
@@ -121,13 +137,14 @@ impl Coordinator {
             CoordinatorRequest::Read => None,
             CoordinatorRequest::Swap { expected, new } => Some((expected, new)),
         };
-        let priority = match change {
-            Some((old, new))
-                if (old.epoch, old.published_epoch) != (new.epoch, new.published_epoch) =>
-            {
-                Priority::Activation
-            }
-            _ => Priority::Ordinary,
+        let activates = change.is_some_and(|(old, new)| {
+            (old.epoch, old.published_epoch) != (new.epoch, new.published_epoch)
+        });
+        let priority = match (activates, is_starting) {
+            (true, false) => Priority::Activation,
+            (true, true) => Priority::FirstActivation,
+            (false, false) => Priority::Ordinary,
+            (false, true) => Priority::Starting,
         };
         let gets = |copies: &[NodeId]| {
             let notes = copies.iter().map(|node| keys.commits(*node));

@@ -29,7 +29,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(1);
 
 /// All nodes may start at once, and etcd sends each batch of writes to every one of them. So in a large
-/// fleet a node that has just started lets its requests gather. These are for each step of the fleet's size.
+/// fleet the requests of copies that are starting gather. These are for each step of the fleet's size.
 const GATHER_READS_FOR: Duration = Duration::from_millis(20);
 const GATHER_WRITES_FOR: Duration = Duration::from_millis(60);
 const START_LASTS: Duration = Duration::from_millis(1500);
@@ -40,6 +40,9 @@ pub(super) enum Priority {
     /// Mail waits for it.
     Activation,
     Ordinary,
+    /// The same two for a copy that is starting. Only these are ever held back.
+    FirstActivation,
+    Starting,
 }
 
 type Outcome = Result<(Values, Option<Progress>), CoordinatorError>;
@@ -56,7 +59,7 @@ pub(super) struct Queue {
     size_steps: u32,
     start_ends: Instant,
     /// By priority, and by whether they write. Each has a task from its first use.
-    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 2],
+    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 4],
 }
 
 impl Queue {
@@ -69,6 +72,11 @@ impl Queue {
             connections,
             lanes: Default::default(),
         }
+    }
+
+    /// In a small cluster, it is when the node started.
+    pub fn start_ends(&self) -> Instant {
+        self.start_ends
     }
 
     /// If the caller stops waiting before it has been sent, it never is.
@@ -84,10 +92,10 @@ impl Queue {
         let lane = &self.lanes[priority as usize][usize::from(transaction.swap.is_some())];
         let lane = lane.get_or_init(|| {
             let (sender, requests) = mpsc::channel(MAX_WAITING_A_LANE);
-            let step = if transaction.swap.is_some() {
-                GATHER_WRITES_FOR
-            } else {
-                GATHER_READS_FOR
+            let step = match priority {
+                Priority::Activation | Priority::Ordinary => Duration::ZERO,
+                _ if transaction.swap.is_some() => GATHER_WRITES_FOR,
+                _ => GATHER_READS_FOR,
             };
             tokio::spawn(run_lane(
                 (MAX_GATHERING.min(step * self.size_steps), self.start_ends),
@@ -120,7 +128,7 @@ async fn run_lane(
 ) {
     let (mut waiting, mut sending, mut backoff) = (Vec::new(), JoinSet::new(), FIRST_BACKOFF);
     while !waiting.is_empty() || requests.recv_many(&mut waiting, 1).await > 0 {
-        if waiting.len() == 1 && Instant::now() < start_ends {
+        if waiting.len() == 1 && !gathering.is_zero() && Instant::now() < start_ends {
             sleep(with_jitter(gathering)).await;
         }
         // One event, such as a dead node, stirs many copies.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::dozing::{DOZE_AFTER, Traffic};
 use super::framing::{FrameReader, write_frames, write_heartbeat};
 use super::queue::FrameReceiver;
+use crate::sleep_aligned;
 
 /// Each lane has its own TCP connection, so none queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +43,8 @@ impl Lane {
     }
 }
 
+/// In a large fleet, a node's heartbeats all leave at the moment at which it patrols its copies.
+const SHARED_TICK: Duration = candor_replica::PATROL;
 /// A timer can fire before the runtime has polled the sockets, so silence gets a second look.
 const SECOND_LOOK: Duration = Duration::from_millis(30);
 /// A wait that ends this much too late shows that this node was not running.
@@ -123,6 +126,9 @@ pub async fn write_lane(
         let heartbeat_is_due = async {
             match dozes {
                 true => traffic.doze(count).await,
+                false if traffic.may_doze => {
+                    sleep_aligned(lane.heartbeat_interval().max(SHARED_TICK)).await
+                }
                 false => sleep(lane.heartbeat_interval()).await,
             }
         };
