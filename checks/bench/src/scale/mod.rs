@@ -122,6 +122,9 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     fleet.lose_a_node().await?;
     fleet.read_back().await?;
     println!("all {MAIL_USERS} messages were read back");
+    fleet.print_status("with a dead node").await?;
+    fleet.nodes.pause_last()?;
+    fleet.print_status("as another is paused").await?;
     Ok(true)
 }
 
@@ -151,6 +154,25 @@ impl Fleet {
         let is_online = |it: &Status| it.databases.iter().all(|it| is_elsewhere(it.active));
         self.time("a node is killed: all online", &before, is_online)
             .await
+    }
+
+    async fn print_status(&self, when: &str) -> anyhow::Result<()> {
+        let (began, mut command) = (Instant::now(), self.nodes.command());
+        let output = command
+            .args(["status", "--config", "node1.toml"])
+            .output()
+            .await?;
+        ensure!(output.status.success(), "the status gave {output:?}");
+        let (seconds, text) = (
+            began.elapsed().as_secs_f64(),
+            String::from_utf8(output.stdout)?,
+        );
+        let (lines, first) = (
+            text.lines().count(),
+            text.lines().next().unwrap_or_default(),
+        );
+        println!("`candor status` {when}: {seconds:.2} s, {lines} lines: {first:.60}");
+        Ok(())
     }
 
     async fn time(

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use rustix::process::{Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::{Options, cpu_time, pid_of};
@@ -121,6 +122,15 @@ impl Nodes {
             node.wait().await?;
         }
         Ok(())
+    }
+
+    pub fn pause_last(&self) -> anyhow::Result<()> {
+        let pid = self
+            .running
+            .last()
+            .and_then(pid_of)
+            .context("no node runs")?;
+        Ok(kill_process(pid, Signal::STOP)?)
     }
 
     pub fn cpu_time(&self) -> Duration {
