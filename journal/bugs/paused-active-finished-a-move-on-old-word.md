@@ -23,4 +23,12 @@ the cancel. After a restart it takes all three copies for such actives. So a lat
 
 **Cost.** While such an active is dead, the dismissed copy takes up room. That ends when the node is back, or removed.
 
-**Left.** An active that was paused for so long that its own copy was rebuilt elsewhere cannot answer. It counts as knowing once its link is up again.
+## When its own copy was rebuilt meanwhile
+
+Such an active cannot answer, and counted as knowing once its link was up again. But a link comes up in the first moments after a pause, when the probe is still young.
+
+**Fix.** The link must stay up for 5 s, while frames keep it from dozing. The node has then run for longer than a probe lives, and the new copy has told it that its epoch is over.
+
+**Test.** `a_cancelled_copy_outlasts_a_brief_waking_of_an_active_whose_own_copy_was_rebuilt`. Without the fix the new copy's files go. It does not go on to the late swap.
+
+**Not built.** An answer from a node that has no copy. It would need no timer, but takes a new frame.

@@ -5,7 +5,7 @@ use candor_sim::cluster::{Cluster, MACHINES, NODES};
 
 use crate::SECOND;
 use crate::damage::{COLD, bytes_of, restart, rot_page};
-use crate::moves::{NEW, cold_page, move_copy, moving};
+use crate::moves::{NEW, OTHER_NEW, cold_page, move_copy, moving};
 
 /// Only the joining node has saved that the move was closing.
 #[test]
@@ -120,4 +120,40 @@ fn pause_a_closing_move(seed: u64, does_clock_stop: bool) {
         assert!(cluster.run_until(30 * SECOND, |it| is_in(it) == it.has_files(NEW)));
     }
     assert!(paused_in_time > 0);
+}
+
+/// A link that comes up does not show that the node behind it has run for long enough to learn anything.
+#[test]
+fn a_cancelled_copy_outlasts_a_brief_waking_of_an_active_whose_own_copy_was_rebuilt() {
+    moving(|cluster, [active, leaving, _]| {
+        cluster.begin_move(leaving, NEW);
+        assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
+        cluster.back_up_coordinator();
+        cluster.cut_off_coordinator(active);
+        cluster.run_for(SECOND / 2);
+        cluster.pause(active);
+        cluster.race_clock(active, 0.001);
+        cluster.reconnect_coordinator();
+        let epoch = cluster.assignment().epoch;
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().published_epoch > epoch));
+        while cluster.assignment().moving.is_some() {
+            cluster.order_move(None);
+            cluster.run_for(SECOND / 1000);
+        }
+        cluster.await_move();
+        assert!(!cluster.copies().contains(&NEW));
+        move_copy(cluster, active, OTHER_NEW);
+        cluster.run_for(20 * SECOND);
+
+        cluster.race_clock(active, 1.0);
+        cluster.resume(active);
+        cluster.run_for(SECOND);
+        cluster.pause(active);
+        cluster.race_clock(active, 0.001);
+        assert!(!cluster.run_until(10 * SECOND, |it| !it.has_files(NEW)));
+
+        cluster.race_clock(active, 1.0);
+        cluster.resume(active);
+        assert!(cluster.run_until(60 * SECOND, |it| !it.has_files(NEW)));
+    });
 }

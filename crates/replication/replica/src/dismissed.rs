@@ -16,6 +16,8 @@ use crate::{EpochHistory, Message, NodeId, Placement};
 
 /// Each side repeats itself at every patrol, so anything older no longer holds.
 const WORD_LIFETIME: Duration = Duration::from_secs(2);
+/// A link that is in use lasts this long only if the node behind it has run for longer than a probe lives.
+const FINISHER_AWAKE_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Dismissals {
@@ -27,6 +29,8 @@ pub(crate) struct Dismissals {
     was_closing: bool,
     /// The actives that may have heard from it since, and so may finish the move.
     finishers: BTreeSet<NodeId>,
+    /// When one of them that has lost its own copy was last out of reach.
+    finisher_away_at: Option<Duration>,
     /// False until the placement that it was opened with has come in.
     has_placement: bool,
     /// When each copy last answered that ticket.
@@ -81,7 +85,15 @@ impl Context {
         if !self.is_dismissed() {
             return self.tell_undone_placement();
         }
-        let (number, copies) = (known.placement_number, known.copies.clone());
+        let (number, mut asked) = (known.placement_number, known.copies.clone());
+        let has_left =
+            |it: &NodeId| !asked.contains(it) && !self.quorum.voters.removed.contains(it);
+        let left = Vec::from_iter(self.dismissals.finishers.iter().copied().filter(has_left));
+        if left.iter().any(|it| !self.up.contains(it)) {
+            self.dismissals.finisher_away_at = Some(self.now);
+        }
+        // These do not answer. The frames keep their links from dozing, so that a pause shows.
+        asked.extend(left);
         let ticket = match self.dismissals.ticket {
             Some((of, ticket)) if of == number => ticket,
             _ => {
@@ -96,7 +108,7 @@ impl Context {
             history: EpochHistory::of(&self.store),
             has_pages: self.store.has_pages() && self.disk_works() && !is_misleading,
         };
-        (copies.into_iter()).for_each(|node| self.send(node, message.clone()));
+        (asked.into_iter()).for_each(|node| self.send(node, message.clone()));
     }
 
     /// No record dismisses a copy that has saved a later placement, though a restore of the
@@ -132,9 +144,13 @@ impl Context {
             .filter_map(|it| self.dismissals.whole.get(it));
         let whole = said.filter(|&&at| self.since(at) < WORD_LIFETIME).count();
         // A node that has no copy any more cannot answer.
+        let has_run = (self.dismissals.finisher_away_at)
+            .is_none_or(|at| self.since(at) >= FINISHER_AWAKE_FOR);
         let has_released = |node: &NodeId| match known.copies.contains(node) {
             true => self.dismissals.whole.contains_key(node),
-            false => self.up.contains(node) || self.quorum.voters.removed.contains(node),
+            false => {
+                (self.up.contains(node) && has_run) || self.quorum.voters.removed.contains(node)
+            }
         };
         // Time for a swap that is on its way, and for such a node's probe to expire.
         let is_echo_void = !self.dismissals.was_closing
