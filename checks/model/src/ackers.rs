@@ -99,6 +99,7 @@ impl World {
             active: me,
             ackers,
             doubted: false,
+            heir: None,
             stopped_at: 0,
             ..record.successor().enrolling(me, copy.identity)
         };

@@ -16,6 +16,7 @@ mod failover;
 mod faults;
 pub mod forked_pages;
 pub mod handovers;
+pub mod heirs;
 pub mod hostile_bodies;
 mod identity;
 pub mod kept_log;

@@ -41,8 +41,13 @@ impl Scenario {
             false => InstanceId(identity.instance.into()),
         };
         let claim = decisions::claim(id(me), claimant, &assignment(known), standings.iter())?;
+        let claim = match self.has_heirs && known.stopped_at == 0 {
+            true => claim.inheriting(&assignment(known)),
+            false => claim,
+        };
         let node = |id: &NodeId| Node(id.0 as u8);
         Some(Record {
+            heir: claim.heir.as_ref().map(node),
             active: node(&claim.active),
             ackers: claim.ackers.iter().map(node).collect(),
             stage: STAGES[claim.placement_number as usize],
@@ -53,6 +58,10 @@ impl Scenario {
             doubted: claim.doubted,
             ..known
         })
+    }
+
+    pub(crate) fn may_stand_in(&self, claim: Record, publication: Record) -> bool {
+        (assignment(claim).stand_in_for(&assignment(publication))).is_some()
     }
 
     pub(crate) fn outdates(&self, standing: &Standing, claim: Record) -> bool {
@@ -92,6 +101,7 @@ impl Scenario {
             noted_commit
         };
         let mut assignment = assignment(claim);
+        assignment.heir.take_if(|_| self.has(Mutation::IgnoreHeir));
         assignment.clean_stop = (claim.stopped_at > 0).then(|| {
             Box::new(candor_replica::CleanStop {
                 epoch: assignment.published_epoch,
@@ -240,6 +250,7 @@ fn assignment(record: Record) -> Assignment {
         candidate: id(record.candidate),
         published_epoch: Epoch(record.published.into()),
         active: id(record.active),
+        heir: record.heir.map(id),
         ackers: ids(record.ackers),
         doubted: record.doubted,
         closing: placement.closing,

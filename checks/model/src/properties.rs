@@ -100,6 +100,7 @@ pub enum Sight {
     TwinReplacesAnAcker,
     NewFolderServes,
     TwoStartAfterAStop,
+    HeirServesUnpublished,
 }
 
 impl Sight {
@@ -180,6 +181,9 @@ impl Sight {
             }),
             Self::TwoStartAfterAStop => sometimes("two start after a stop", |search, world| {
                 world.rests_on_word(&search.scenario, world.record.candidate)
+            }),
+            Self::HeirServesUnpublished => sometimes("an heir serves unpublished", |_, world| {
+                (world.record.heir).is_some_and(|heir| world[heir].is_serving())
             }),
             Self::KeptCopyServes => {
                 sometimes("the leaving copy serves after a cancel", |_, world| {

@@ -89,6 +89,7 @@ pub struct Record {
     pub claimant: u8,
     pub published: u8,
     pub active: Node,
+    pub heir: Option<Node>,
     pub ackers: Nodes,
     pub commit_at_drop: u8,
     pub members: [Member; NODES],

@@ -151,6 +151,7 @@ impl Renaming {
     fn record(&self, record: &mut Record) {
         self.node(&mut record.candidate);
         self.node(&mut record.active);
+        record.heir.iter_mut().for_each(|heir| self.node(heir));
         self.each(&mut record.members);
         let ackers = (0..)
             .map(Node)

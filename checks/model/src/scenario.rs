@@ -88,6 +88,8 @@ pub struct Scenario {
     pub coordinator_fills: bool,
     /// The search starts before the first activation of a cluster that was restored from an archive.
     pub is_from_archive: bool,
+    /// Each claim that may name its candidate as the heir does.
+    pub has_heirs: bool,
     pub mutation: Option<Mutation>,
     /// What the search must come across, or it has shown nothing.
     pub sights: &'static [Sight],
@@ -161,6 +163,8 @@ pub enum Mutation {
     CommitAfterStop,
     /// That word is taken to cover any log of its epoch.
     StopWithoutPosition,
+    /// A failover takes it that nothing was committed in an unpublished epoch.
+    IgnoreHeir,
 }
 
 impl Scenario {
@@ -182,6 +186,7 @@ impl Scenario {
         loses_frames: false,
         coordinator_fills: false,
         is_from_archive: false,
+        has_heirs: false,
         mutation: None,
         sights: &[],
     };

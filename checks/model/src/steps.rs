@@ -40,6 +40,7 @@ pub enum Step {
     Unmount(Node),
     Remount(Node),
     Stop(Node),
+    StandIn(Node),
 }
 
 impl World {
@@ -54,6 +55,10 @@ impl World {
             self.claims(me, nodes, steps);
             self.leading_steps(scenario, me, steps);
             self.identity_steps(me, steps);
+            steps.extend(
+                self.stand_in_record(scenario, me)
+                    .map(|_| Step::StandIn(me)),
+            );
             steps.extend(self.may_stop(me).then_some(Step::Stop(me)));
             // A candidate reads the notes as it claims, so it is too late for one after that.
             let may_note = scenario.notes_commits && self.record.is_published();
@@ -232,6 +237,11 @@ impl World {
                 self.change_folder(scenario, me);
             }
             Step::Stop(me) => self.stop(scenario, me),
+            Step::StandIn(me) => {
+                if let Some(record) = self.stand_in_record(scenario, me) {
+                    self.swapped(scenario, me, record);
+                }
+            }
             Step::FillCoordinator => self.is_coordinator_full = true,
             Step::Restore(backup) => {
                 self.left.restores -= 1;

@@ -51,6 +51,7 @@ impl World {
             stage,
             doubted: false,
             commit_at_drop: 0,
+            heir: None,
             stopped_at: 0,
         };
         let created = Record {

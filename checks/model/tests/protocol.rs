@@ -4,6 +4,7 @@ use std::sync::{Mutex, PoisonError};
 
 use candor_model::Mutation::*;
 use candor_model::Promise::*;
+use candor_model::heirs::*;
 use candor_model::scenarios::*;
 use candor_model::stopping::*;
 use candor_model::{Promise, Report, Scenario};
@@ -28,6 +29,17 @@ fn assert_holds(scenario: Scenario) {
 #[track_caller]
 fn assert_breaks(promise: Promise, scenario: Scenario) {
     assert!(search(&scenario, &[promise]).broken.is_some());
+}
+
+#[test]
+fn an_heir_may_serve_unpublished_if_failovers_look_for_its_commits() {
+    assert_holds(HEIR_AND_LIAR);
+    assert_breaks(OneHistory, HEIR_AND_LIAR.mutated(IgnoreHeir));
+}
+
+#[test]
+fn promises_hold_through_an_heir_and_a_restore() {
+    assert_holds(HEIR_AND_RESTORE);
 }
 
 #[test]

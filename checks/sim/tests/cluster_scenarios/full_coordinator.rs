@@ -1,5 +1,8 @@
 //! The coordinator answers reads and takes no writes. That must be no worse than its death.
 
+use candor_replica::NodeId;
+use candor_sim::cluster::Cluster;
+
 use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario};
 
 #[test]
@@ -36,9 +39,7 @@ fn the_preferred_copy_leaves_a_working_active_alone_while_the_coordinator_fills(
     });
 }
 
-// Known issue, expected to fail: an epoch takes two writes, and the first deposes the old active.
 #[test]
-#[should_panic(expected = "seed 0 failed")]
 fn mail_flows_if_the_coordinator_fills_between_a_claim_and_publishing() {
     scenario(|cluster, [active, heir, _]| {
         let epoch = cluster.assignment().epoch;
@@ -47,5 +48,37 @@ fn mail_flows_if_the_coordinator_fills_between_a_claim_and_publishing() {
         cluster.fill_coordinator();
         cluster.run_for(SECOND);
         assert_delivers_within(cluster, active, 5 * SECOND);
+    });
+}
+
+fn fill_during_switchover(cluster: &mut Cluster, heir: NodeId) {
+    let epoch = cluster.assignment().epoch;
+    cluster.switch_over(heir);
+    assert!(cluster.run_until(SECOND, |it| it.assignment().epoch > epoch));
+    cluster.fill_coordinator();
+    cluster.run_for(SECOND);
+    assert_delivers_within(cluster, heir, 5 * SECOND);
+    assert_eq!(cluster.assignment().published_epoch, epoch);
+}
+
+#[test]
+fn an_heir_publishes_its_own_epoch_once_the_coordinator_has_room() {
+    scenario(|cluster, [_, heir, _]| {
+        fill_during_switchover(cluster, heir);
+        let epoch = cluster.assignment().epoch;
+        cluster.reconnect_coordinator();
+        assert!(cluster.run_until(3 * SECOND, |it| it.assignment().published_epoch == epoch));
+        assert_eq!(cluster.assignment().heir, None);
+    });
+}
+
+#[test]
+fn the_mail_of_an_heir_that_never_published_outlives_it() {
+    scenario(|cluster, [old, heir, _]| {
+        fill_during_switchover(cluster, heir);
+        cluster.kill(heir);
+        cluster.run_for(SECOND);
+        cluster.reconnect_coordinator();
+        assert_delivers_within(cluster, old, 5 * SECOND);
     });
 }

@@ -32,6 +32,9 @@ pub struct Assignment {
     /// That of `published_epoch`. An earlier release wrote none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Epoch>,
+    /// The copy that may have taken mail in the epoch after that, without publishing it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heir: Option<NodeId>,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
     /// What was committed when an acker was last dropped. A failover no longer waits for that copy,
@@ -97,6 +100,7 @@ impl Assignment {
             published_epoch: Epoch(0),
             active: copies[0],
             timeline: None,
+            heir: None,
             ackers: copies[1..].to_vec(),
             commit_at_drop: None,
             skips: 0,

@@ -90,6 +90,8 @@ pub(crate) struct Context {
     pub verified_move: u64,
     /// The pages that it may join without: no source has them, and the active has lost just these.
     pub lost_everywhere: RoaringBitmap,
+    /// The format level that every node is known to read.
+    pub cluster_level: std::sync::Arc<std::sync::atomic::AtomicU64>,
     pub dismissals: Dismissals,
     pub trusted: bool,
     /// The highest that a published leader has named. It may lie beyond this log, so it stays out of
@@ -144,6 +146,7 @@ impl Context {
             verified_short_of: None,
             verified_move: 0,
             lost_everywhere: RoaringBitmap::new(),
+            cluster_level: Default::default(),
             dismissals: Dismissals::default(),
             store,
             coordinator: Coordinator::default(),

@@ -152,6 +152,11 @@ impl Replica {
         }
     }
 
+    /// The format level that every node is known to read. It only rises.
+    pub fn follow_level(&mut self, level: std::sync::Arc<std::sync::atomic::AtomicU64>) {
+        self.cx.cluster_level = level;
+    }
+
     fn heed_health(&mut self) {
         self.cx.suspects = self.cx.health.suspects();
         if let Role::Passive(passive) = &mut self.role {

@@ -136,7 +136,7 @@ impl Role {
         }
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.
-            (Answer::Failed, Self::Active(_)) => {}
+            (Answer::Failed, Self::Active(active)) => active.swap_failed(cx),
             (Answer::Failed, _) => cx.coordinator.withdraw(),
             (Answer::Swapped(assignment), Self::Active(active))
                 if assignment.epoch == active.epoch() =>
@@ -168,7 +168,7 @@ impl Role {
         }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),
-            Self::Active(active) => Some(&active.assignment),
+            Self::Active(active) if active.recorded() != current => Some(&active.assignment),
             _ => None,
         };
         if let Some(ours) = ours.filter(|&ours| ours != current && current.epoch <= ours.epoch) {

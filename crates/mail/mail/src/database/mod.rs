@@ -148,7 +148,8 @@ impl Database {
     }
 
     /// The format level that every node is known to read. It only rises, and the next change follows it.
-    pub fn with_cluster_level(self, level: Arc<AtomicU64>) -> Self {
+    pub fn with_cluster_level(mut self, level: Arc<AtomicU64>) -> Self {
+        self.replica.follow_level(level.clone());
         let cluster_level = Some(level);
         Self {
             cluster_level,

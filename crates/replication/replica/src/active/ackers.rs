@@ -147,7 +147,7 @@ impl Active {
             self.waiver_ended = Some(self.request_proof());
         }
         self.follow_placement(cx, &assignment);
-        self.assignment = assignment;
+        (self.assignment, self.unpublished_claim) = (assignment, None);
     }
 
     pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
@@ -176,7 +176,7 @@ impl Active {
 
     /// The coordinator last showed a record other than the one that this copy wrote.
     pub(super) fn is_in_doubt(&self, cx: &Context) -> bool {
-        cx.coordinator.known.as_ref() != Some(&self.assignment)
+        cx.coordinator.known.as_ref() != Some(self.recorded())
     }
 
     /// Proposes the next change to the record, if one is due and none is in flight.
@@ -189,6 +189,9 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
+        if self.unpublished_claim.is_some() {
+            return cx.coordinator.propose(self.assignment.successor());
+        }
         if cx.has_stopped() && self.is_published() {
             return self.leave_word_of_stop(cx);
         }
@@ -218,6 +221,7 @@ impl Active {
             timeline: Some(cx.store.timeline()).filter(|&it| it > Epoch(0)),
             ackers,
             doubted: false,
+            heir: None,
             clean_stop: None,
             ..self.assignment.successor()
         };

@@ -8,6 +8,7 @@ mod lag;
 mod moving;
 mod room;
 mod soundness;
+mod standing_in;
 mod stopping;
 mod successor;
 mod waiting;
@@ -45,6 +46,8 @@ const REFRESH_ACKS_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Active {
     /// The record as this copy last wrote it.
     pub assignment: Assignment,
+    /// Set while an heir acts on a publication that may not have been written.
+    unpublished_claim: Option<Assignment>,
     /// The end of the record that opened the epoch.
     opened: Position,
     /// See [`crate::failover::Permit`].
@@ -93,6 +96,7 @@ impl Active {
             ackers: Ackers::default(),
             divergences: BTreeMap::new(),
             mover: Mover::default(),
+            unpublished_claim: None,
             watch_probe: None,
             waiver_ended: None,
             lag: LagClock::new(cx.now),

@@ -2,10 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_store::{Epoch, Run};
 
+use super::heir::HEIR_LEVEL;
 use super::{Heard, WaitReason, Waiting};
 use crate::context::Context;
 use crate::standing::{Standing, common_end};
@@ -178,6 +180,10 @@ impl Canvass {
             && cx.coordinator.proposal().is_none()
             && standing.willing
         {
+            let claim = match cx.cluster_level.load(Ordering::Relaxed) {
+                HEIR_LEVEL.. => claim.inheriting(known),
+                _ => claim,
+            };
             let preferred = is_preferred.then_some(cx.me).or(claim.preferred);
             cx.coordinator.propose(Assignment { preferred, ..claim });
         }

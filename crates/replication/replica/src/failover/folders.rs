@@ -55,7 +55,7 @@ pub(super) fn unread(assignment: &Assignment, heard: &Heard, pairs: &[[NodeId; 2
     let is_old = |node: &NodeId| {
         heard
             .get(node)
-            .is_some_and(|its| its.log_end().0 < assignment.published_epoch)
+            .is_some_and(|its| its.log_end().0 < assignment.last_epoch_with_mail())
     };
     let may_lack = |node: &NodeId| {
         has_unread(node) || is_old(node) || folder_of(*node, assignment, heard) != Folder::Current

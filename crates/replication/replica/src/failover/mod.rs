@@ -16,6 +16,7 @@ mod clean_stop;
 mod confirmations;
 mod folders;
 mod force;
+mod heir;
 mod rule;
 mod unraised;
 

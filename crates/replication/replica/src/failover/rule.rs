@@ -148,6 +148,7 @@ pub fn judge(
         return wait(WaitReason::CoordinatorRestored, vec![closing.leaving]);
     }
     let pairs = ackers.iter().map(|&acker| [assignment.active, acker]);
+    let pairs = pairs.chain(assignment.heirs_pairs(ackers));
     let untrusted: Vec<_> = pairs.filter(|pair| !pair.iter().any(is_trusted)).collect();
     let missing = folders::missing(assignment, heard, &untrusted);
     if !missing.is_empty() && !Sabotage::IgnoreNewFolders.is_on() {
@@ -157,7 +158,11 @@ pub fn judge(
     if !unread.is_empty() {
         return wait(WaitReason::UnreadableLog, unread);
     }
-    let mut needed = unheard(untrusted.as_flattened());
+    // A log that has opened the heir's epoch has all that was committed before it.
+    let has_opened = |its: &Standing| its.log_end().0 > assignment.published_epoch;
+    let heir = assignment.heir.filter(|_| heard.values().any(has_opened));
+    let open = (untrusted.iter()).filter(|pair| heir.is_none_or(|it| pair.contains(&it)));
+    let mut needed = Vec::from_iter(open.flat_map(|pair| unheard(pair)));
     needed.sort();
     needed.dedup();
     if !can_resume(assignment, heard)
@@ -261,7 +266,7 @@ fn has_forked(its: &Standing, chain: &[Run], heard: &Heard) -> bool {
 /// A log that has opened a later epoch was adopted under [`judge`], and nothing has been committed
 /// since. So an interrupted activation can be resumed.
 pub(super) fn can_resume(assignment: &Assignment, heard: &Heard) -> bool {
-    (heard.values()).any(|standing| standing.log_end().0 > assignment.published_epoch)
+    (heard.values()).any(|standing| standing.log_end().0 > assignment.last_epoch_with_mail())
 }
 
 /// How far `chain` must go to hold every commit that anyone knows of. Those of an earlier timeline

@@ -13,7 +13,7 @@ impl Role {
         match self {
             _ if !self.wants_votes(cx) => {}
             Self::Candidate(candidate) => cx.poll_nodes(&candidate.claim),
-            Self::Active(active) => cx.poll_nodes(&active.assignment),
+            Self::Active(active) => cx.poll_nodes(active.recorded()),
             Self::Leaderless(_) | Self::Passive(_) => {
                 if let Some(known) = cx.coordinator.known.clone() {
                     cx.poll_nodes(&known);
