@@ -25,7 +25,7 @@ use nodes::Nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A copy is idle only once its checkpoint has been made and read back.
-const SETTLING_TIME: Duration = Duration::from_secs(75);
+const SETTLING_TIME: Duration = Duration::from_secs(70);
 const MAIL_USERS: usize = 200;
 const CLIENTS_AT_ONCE: usize = 16;
 /// Of [`PASSWORD`].

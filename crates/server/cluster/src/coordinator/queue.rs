@@ -98,7 +98,7 @@ impl Queue {
                 _ => GATHER_READS_FOR,
             };
             tokio::spawn(run_lane(
-                (MAX_GATHERING.min(step * self.size_steps), self.start_ends),
+                (MAX_GATHERING.min(step * self.size_steps * std::env::var("XG").ok().and_then(|it| it.parse::<u32>().ok()).unwrap_or(100) / 100), self.start_ends),
                 self.backend.clone(),
                 self.connections.clone(),
                 requests,

@@ -188,7 +188,7 @@ impl Endpoints {
             let outcome = url.race.run(&servers, TRY_ALL_ADDRESSES_WITHIN, ask).await;
             outcome.map_err(|causes| failure(causes.join(", ")))
         };
-        let outcome = self.race.run(&self.urls, TRY_ALL_URLS_WITHIN, ask_url);
+        let outcome = self.race.run(&self.urls, TRY_ALL_URLS_WITHIN * std::env::var("XH").ok().and_then(|it| it.parse::<u32>().ok()).unwrap_or(1), ask_url);
         (outcome.await).map_err(|failures| CoordinatorError::Unavailable(failures.join("; ")))
     }
 
