@@ -11,7 +11,7 @@ use crate::{Answer, Flags, News, Reply};
 pub const ATTEMPT: Duration = Duration::from_micros(20);
 /// For a job that had to wait for its turn, and then asks for pages. Its real cost is known only
 /// later, and meanwhile all the account's other jobs would ask for theirs.
-pub const DEPOSIT: Duration = Duration::from_millis(1);
+pub const DEPOSIT: Duration = Duration::from_millis(3);
 /// A change that brings more than this is not a small one.
 pub const SMALL_CHANGE_BYTES: usize = 256 << 10;
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::AccountKey;
 
 /// About two pieces of a long message, or five full replies.
-const USUAL_MAX_DEBT: Duration = Duration::from_millis(16);
+const USUAL_MAX_DEBT: Duration = Duration::from_millis(4);
 /// A modest account is protected for this long after its last call.
 const MODEST_MEMORY: Duration = Duration::from_secs(2);
 /// A database counts as a rival for this long after one of its accounts had to wait.
