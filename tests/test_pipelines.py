@@ -1,6 +1,7 @@
 """Pipelined commands are answered as if run one by one, also while the active changes."""
 
 import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import mail
@@ -35,7 +36,7 @@ def pipeline(seed):
 
 
 def answers(session, commands):
-    session.socket.sendall("".join(f"p {command}\r\n" for command in commands).encode())
+    session.socket.sendall("".join(f"p {command}\r\n" for command in commands).encode("latin-1"))
     lines = []
     while sum(line.startswith(b"p ") for line in lines) < len(commands):
         lines.append(session.line())
@@ -78,3 +79,39 @@ class Pipelines(Fleet, ClusterCase):
         for seed, transcript in enumerate(transcripts):
             expected = [line for command in pipeline(seed) for line in answers(serial, [command])]
             self.assertEqual(transcript, expected, f"seed {seed}")
+
+    def test_pipelined_appends_copies_and_moves_happen_once_across_switchovers_and_a_kill(self):
+        self.start(nodes=4, databases=1, cache_mib=8).wait_healthy()
+        [copies] = self.placement()
+        session = next(node for node in self.cluster.nodes if node.id not in copies).imap(address(0))
+        self.addCleanup(session.close)
+        sent, dice = [], random.Random(1)
+
+        def new_uids(commands):
+            text = b"".join(answers(session, commands))
+            return [int(uid) for uid in re.findall(rb"\[(?:APPEND|COPY)UID [\d ]* (\d+)\]", text)]
+
+        def file_more():
+            uids = list(range(len(sent) + 1, len(sent) + 41))
+            sizes = dice.choices([500, 9000, 40_000, 300_000], [30, 10, 5, 1], k=len(uids))
+            messages = [mail.message(uid, size) for uid, size in zip(uids, sizes, strict=True)]
+            appends = [f"APPEND INBOX {{{len(it)}+}}\r\n{it.decode('latin-1')}" for it in messages]
+            self.assertEqual(new_uids(appends), uids)
+            if not sent:
+                for command in ("CREATE COPY", "CREATE MOVE", "SELECT INBOX"):
+                    session.ok(command)
+            sent.extend(messages)
+            for verb in ("COPY", "MOVE"):
+                self.assertEqual(new_uids([f"UID {verb} {uid} {verb}" for uid in uids]), uids)
+
+        with ThreadPoolExecutor() as pool:
+            changing = pool.submit(self.change_actives, copies)
+            while not changing.done():
+                file_more()
+            changing.result()
+        file_more()
+
+        for folder, expected in (("INBOX", []), ("COPY", sent), ("MOVE", sent)):
+            session.ok(f"SELECT {folder}")
+            bodies = [it["BODY[]"] for it in session.ok("UID FETCH 1:* BODY.PEEK[]").fetched()]
+            self.assertEqual(list(map(mail.digest, bodies)), list(map(mail.digest, expected)))

@@ -82,6 +82,7 @@ impl Client {
                     .all(|(got, sent)| got.ends_with(sent));
             ensure!(is_right, "a wrong answer to {command}");
         }
+        let command = command.lines().next().unwrap_or_default();
         report(&format!("{count} {command}"), times, self.round_trip);
         Ok(())
     }
@@ -140,6 +141,15 @@ pub async fn run(cluster: &Cluster, round_trip: Duration) -> anyhow::Result<()> 
     ] {
         client
             .time((PIPELINED, command), (PIPELINED, word), bodies)
+            .await?;
+    }
+    client.ask(&["CREATE A".into(), "CREATE B".into()]).await?;
+    for (command, word) in [
+        ("APPEND A {2+}\r\nhi", "APPENDUID"),
+        ("UID COPY # B", "COPYUID"),
+    ] {
+        client
+            .time((PIPELINED, command), (PIPELINED, word), &[])
             .await?;
     }
     client

@@ -55,6 +55,13 @@ impl Host {
         request: Request,
         mut caller: impl Caller,
     ) -> Result<Reply, Refusal> {
+        if let Operation::Change(change) = &request.operation
+            && change
+                .level_of_shortcut()
+                .is_some_and(|it| self.level() < it)
+        {
+            return Err(Refusal::Invalid("the upgrade is not finished".into()));
+        }
         match self.call_owner(&request, &mut caller).await {
             Err(Refusal::Moved { .. }) => {}
             result => return result,

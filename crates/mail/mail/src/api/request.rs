@@ -294,9 +294,23 @@ pub enum Change {
     /// `Done`. A part of the names that a former POP3 server gave to messages. They are only bytes
     /// here, at most [`MAX_UIDL_PART_BYTES`]. From level 4 on.
     KeepUidls { part: u32, uidls: Bytes },
+    /// `Appended`, with the first of adjacent UIDs. Like so many `Append` in turn, but in one
+    /// transaction, or else `OverLimit`. From level 4 on.
+    AppendEach {
+        folder: String,
+        messages: Vec<NewMessage>,
+    },
+    /// `Copied`, for all together. The same for `Copy`. Each set lies above the one before.
+    CopyEach {
+        folder: FolderId,
+        sets: Vec<UidSet>,
+        to: String,
+        remove: bool,
+    },
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
+const LEVEL_OF_SHARED_COMMITS: u64 = 4;
 pub const MAX_FLAG_CHANGES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -331,7 +345,7 @@ impl Change {
             Self::Transfer { step, .. } => {
                 matches!(step, Step::Begin { .. } | Step::Discard { .. })
             }
-            Self::Copy { remove, .. } => *remove,
+            Self::Copy { remove, .. } | Self::CopyEach { remove, .. } => *remove,
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             // Nothing is saved under a lost page. A redirect's id names its message.
@@ -349,6 +363,7 @@ impl Change {
             | Self::Upload { .. }
             | Self::RenewUpload { .. }
             | Self::Append { .. }
+            | Self::AppendEach { .. }
             | Self::File { .. }
             | Self::NoteStandIn { .. }
             | Self::NoteLogin { .. }
@@ -365,6 +380,12 @@ impl Change {
             self,
             Self::SetPassword { .. } | Self::EditAccess(_) | Self::DeleteAccount
         )
+    }
+
+    /// For a change that sessions try whatever the level, and can do without. Below this it must not be sent.
+    pub fn level_of_shortcut(&self) -> Option<u64> {
+        matches!(self, Self::AppendEach { .. } | Self::CopyEach { .. })
+            .then_some(LEVEL_OF_SHARED_COMMITS)
     }
 
     /// Whether it is a way out of quarantine.

@@ -17,6 +17,9 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             step: crate::OutboxStep::Return { notice: message },
             ..
         } => message.last_piece.len() + message.structure.len(),
+        Change::AppendEach { messages, .. } => (messages.iter())
+            .map(|it| it.last_piece.len() + it.structure.len())
+            .sum(),
         Change::Handover(_, step) => step.bytes(),
         Change::SaveSummary { summary, .. } => summary.bytes.len(),
         Change::Transfer { step, .. } => step.size().1,

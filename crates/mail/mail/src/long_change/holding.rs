@@ -22,6 +22,7 @@ impl Change {
             || matches!(
                 self,
                 Self::Append { .. }
+                    | Self::AppendEach { .. }
                     | Self::File { .. }
                     | Self::NoteSending { .. }
                     | Self::NoteSeen { .. }
@@ -33,6 +34,7 @@ impl Change {
             Self::Store { folder, .. }
             | Self::StoreEach { folder, .. }
             | Self::Copy { folder, .. }
+            | Self::CopyEach { folder, .. }
             | Self::Expunge { folder, .. } => Some(*folder),
             _ => None,
         }

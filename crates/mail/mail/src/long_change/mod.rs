@@ -26,7 +26,7 @@ use crate::schema::{Advance, Intent, Receipt, Task, keys, level, records};
 use crate::{Answer, CallId, Refusal};
 
 impl Task {
-    fn step(
+    pub fn step(
         &self,
         pages: &mut WriteMeter,
         mailbox: &mut Mailbox,
@@ -40,7 +40,7 @@ impl Task {
         }
     }
 
-    fn answer(
+    pub fn answer(
         self,
         pages: &mut dyn ReadPages,
         mailbox: &Mailbox,

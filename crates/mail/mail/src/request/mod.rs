@@ -1,5 +1,6 @@
 //! Answers each request, as a job over pages.
 
+mod add_each;
 pub(crate) mod receipts;
 pub(crate) mod replies;
 mod store_each;
@@ -329,8 +330,10 @@ fn apply(
         _ => true,
     };
     let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
+    // It serves one opening. An account's first change gives it a tree, and so another listing.
+    let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
-        Mailbox::open_for(pages, address, listing.as_ref(), change).map(|mut mailbox| {
+        Mailbox::open_for(pages, address, fresh_listing.take(), change).map(|mut mailbox| {
             mailbox.saving_unix_seconds = saving_unix_seconds;
             mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
             mailbox
@@ -436,6 +439,17 @@ fn apply(
             let edit = Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
             return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::AppendEach { folder, messages } => {
+            return add_each::append(pages, &open, folder, messages).map(Some);
+        }
+        Change::CopyEach {
+            folder,
+            sets,
+            to,
+            remove,
+        } => {
+            return add_each::copy(pages, &open, (*folder, sets), to, *remove, stride).map(Some);
         }
         Change::StoreEach { folder, changes } => {
             let mailbox = open(pages)?;

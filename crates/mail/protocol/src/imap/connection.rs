@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
 use super::Settings;
-use super::input::{Input, Line};
+use super::input::{Input, LOOKAHEAD_BYTES, Line, Waiting};
 use super::outcome::Failure;
 use super::outflow::Reader;
 use super::output::Output;
@@ -161,12 +161,23 @@ impl<T: Transport> Connection<T> {
     }
 
     pub async fn look_ahead(&mut self) {
-        self.input.look_ahead(&mut self.stream).await;
+        self.look_ahead_by(LOOKAHEAD_BYTES).await;
+    }
+
+    pub async fn look_ahead_by(&mut self, bytes: usize) {
+        self.input.look_ahead(&mut self.stream, bytes).await;
+    }
+
+    pub fn waiting(&self) -> Waiting<'_> {
+        self.input.waiting()
     }
 
     /// The next few that [`Self::read_command`] will give, without any wait or failure.
     pub fn waiting_commands(&self) -> impl Iterator<Item = Command> {
-        (self.input.waiting_lines()).map_while(|line| syntax::parse(line).ok())
+        let mut waiting = self.waiting();
+        let lines = std::iter::from_fn(move || waiting.take_line());
+        (lines.take_while(|line| Literal::ending(line).is_none()))
+            .map_while(|line| syntax::parse(line).ok())
     }
 
     /// Reads a short line that is no command. Cancelling loses nothing.
@@ -210,7 +221,7 @@ impl<T: Transport> Connection<T> {
         Ok(())
     }
 
-    /// Passes over what the client has yet to send of a command that was refused.
+    /// Passes over what the client has yet to send of a command that was refused, or was part of a run.
     async fn skip_rest_of_command(&mut self, limits: Limits) -> Result<(), Failure> {
         let mut allowance = (limits.skipped_bytes).max(std::mem::take(&mut self.excused_bytes));
         while let Some(Literal {

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures_util::future::poll_immediate;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::coop::has_budget_remaining;
@@ -17,7 +17,7 @@ use crate::alarm::Alarm;
 const IDLE_BYTES: usize = 1024;
 const MAX_READ_BYTES: usize = 64 * 1024;
 /// Room for a few hundred pipelined commands.
-const LOOKAHEAD_BYTES: usize = 16 * 1024;
+pub const LOOKAHEAD_BYTES: usize = 16 * 1024;
 
 /// What has been read of the current command, and whatever the client sent behind it.
 pub struct Input {
@@ -48,6 +48,22 @@ pub struct Line {
     /// The length of the command so far, without the last line break.
     pub command_bytes: usize,
     pub literal: Option<Literal>,
+}
+
+/// A look at what has come behind a command that has been taken.
+pub struct Waiting<'a>(&'a [u8]);
+
+impl<'a> Waiting<'a> {
+    /// Without its line break. `None` unless it is whole, and short.
+    pub fn take_line(&mut self) -> Option<&'a [u8]> {
+        let end = memchr::memchr(b'\n', self.0).filter(|&it| it < LOOKAHEAD_BYTES)?;
+        let line = &self.take_literal(end + 1)?[..end];
+        Some(line.strip_suffix(b"\r").unwrap_or(line))
+    }
+
+    pub fn take_literal(&mut self, bytes: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..bytes)
+    }
 }
 
 impl Input {
@@ -122,25 +138,22 @@ impl Input {
     }
 
     /// Takes in more of what has arrived, without a wait. A failure is left for the next read to find.
-    pub async fn look_ahead(&mut self, stream: &mut (impl AsyncRead + Unpin)) {
-        while self.buffer.len() < LOOKAHEAD_BYTES {
+    pub async fn look_ahead(&mut self, stream: &mut (impl AsyncRead + Unpin), bytes: usize) {
+        while self.buffer.len() < bytes {
             self.has_grown = true;
             self.buffer.reserve(LOOKAHEAD_BYTES);
-            let read = poll_immediate(stream.read_buf(&mut self.buffer));
-            if !matches!(read.await, Some(Ok(1..))) {
+            let mut room = (&mut self.buffer).limit(MAX_READ_BYTES);
+            if !matches!(
+                poll_immediate(stream.read_buf(&mut room)).await,
+                Some(Ok(1..))
+            ) {
                 break;
             }
         }
     }
 
-    /// The whole commands behind one that has been taken, up to the first with a literal.
-    pub fn waiting_lines(&self) -> impl Iterator<Item = &[u8]> {
-        let lines = self.buffer.split_inclusive(|&byte| byte == b'\n');
-        lines.map_while(|line| {
-            let line = line.strip_suffix(b"\n")?;
-            let line = line.strip_suffix(b"\r").unwrap_or(line);
-            (line.len() < LOOKAHEAD_BYTES && Literal::ending(line).is_none()).then_some(line)
-        })
+    pub fn waiting(&self) -> Waiting<'_> {
+        Waiting(&self.buffer)
     }
 
     pub fn is_empty(&self) -> bool {

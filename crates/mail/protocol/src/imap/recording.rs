@@ -40,6 +40,13 @@ impl Recorded {
                 to: to.clone(),
                 is_move: *remove,
             },
+            Change::CopyEach {
+                sets, to, remove, ..
+            } => Self::Copy {
+                uids: sets.iter().flatten().collect(),
+                to: to.clone(),
+                is_move: *remove,
+            },
             Change::Store {
                 uids, edit, flags, ..
             } if marks(*edit, flags) => Self::MarkDeleted(uids.clone()),

@@ -351,7 +351,7 @@ impl Delivery {
     }
 }
 
-fn saved(reply: Reply) -> Result<Saved, Refusal> {
+pub(super) fn saved(reply: Reply) -> Result<Saved, Refusal> {
     let Answer::Appended { uid_validity, uid } = reply.answer else {
         tracing::error!("an append got an answer of the wrong kind");
         return Err(Refusal::Unavailable);

@@ -5,6 +5,7 @@ mod budget;
 mod deliveries;
 mod piece;
 mod pieces;
+mod series;
 
 use bytes::Bytes;
 use candor_events::Place;
@@ -20,6 +21,7 @@ pub use batch::Batch;
 pub use budget::Budget;
 use deliveries::Deliveries;
 use pieces::Pieces;
+pub use series::Series;
 
 const SCANNED_AT_ONCE_BYTES: usize = 16 * 1024;
 

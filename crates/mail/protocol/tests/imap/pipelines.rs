@@ -34,7 +34,9 @@ fn run() -> impl Strategy<Value = Vec<String>> {
         format!("({number}|{number}|{number}|{number},{number}|2[0-4]:2[0-4]|3[7-9]:[*]|{number})");
     let store =
         format!(r"STORE {set} [+-]?FLAGS(\.SILENT)? \((\\Seen|\\Deleted|k[12]|\\Flagged K1)\)");
+    let append = r"APPEND (INBOX|INBOX|INBOX|Other|None) (\((\\Seen|k1)\) )?";
     let kinds = [
+        format!(r"{append}(\{{2\+\}}\r\nhi|\{{4\+\}}\r\n\r\n\r\n){{1}}( \{{1\+\}}\r\nx| X|||||||)"),
         r"STATUS (INBOX|inbox|Other|None|&bad|inbox/a) \((MESSAGES UNSEEN RECENT|HIGHESTMODSEQ)\)"
             .into(),
         format!("UID {store}"),
@@ -51,7 +53,16 @@ fn run() -> impl Strategy<Value = Vec<String>> {
     let run_of = |kind: String| {
         prop::collection::vec(prop::string::string_regex(&kind).unwrap(), 1..9).boxed()
     };
-    prop::strategy::Union::new(kinds.map(run_of))
+    let rising = prop::collection::btree_set(1..44, 1..9);
+    let copies = (
+        "(UID |UID |)(COPY|MOVE)",
+        rising,
+        "Other|Other|Other|INBOX|None",
+    );
+    let copies = copies.prop_map(|(verb, numbers, to)| {
+        Vec::from_iter(numbers.iter().map(|it| format!("{verb} {it} {to}")))
+    });
+    prop_oneof![4 => prop::strategy::Union::new(kinds.map(run_of)), 1 => copies]
 }
 
 async fn transcript(commands: &[String], is_pipelined: bool) -> Vec<String> {
@@ -67,6 +78,8 @@ async fn transcript(commands: &[String], is_pipelined: bool) -> Vec<String> {
         answers.extend(pipelined(&mut client, batch).await);
     }
     answers.push(client.ask("UID FETCH 1:* (FLAGS MODSEQ)").await);
+    answers.push(client.ask("EXAMINE Other").await);
+    answers.push(client.ask("UID FETCH 1:* (FLAGS MODSEQ BODY.PEEK[])").await);
     let timeless = |text: String| {
         text.replace(&validities[0], "V")
             .replace(&validities[1], "V")
@@ -88,16 +101,20 @@ proptest! {
 #[tokio::test]
 async fn a_run_takes_few_calls() {
     let (world, mut client) = World::with_messages(200).await;
+    client.run("CREATE Other").await;
     for (command, calls) in [
         ("STATUS INBOX (MESSAGES UNSEEN)", 1),
         ("UID FETCH # BODY.PEEK[]", 2),
         (r"UID STORE # +FLAGS.SILENT \Seen", 4),
         ("STORE # +FLAGS keyword", 4),
         ("STORE # +FLAGS keyword", 8),
+        ("UID COPY # Other", 7),
+        ("UID MOVE # Other", 7),
+        ("APPEND INBOX {2+}\r\nhi", 7),
     ] {
         world.take_calls();
         let answers = pipelined(&mut client, &numbered(200, command)).await;
-        assert!(answers.iter().all(|it| it.ends_with("a OK Done\r\n")));
+        assert!(answers.iter().all(|it| it.ends_with(" Done\r\n")));
         assert_eq!(world.take_calls().len(), calls, "{command}");
     }
 }
@@ -157,5 +174,58 @@ async fn a_run_of_stores_that_skips_modseqs_gives_each_its_own() {
             answer.contains(now.lines().next().unwrap()),
             "{answer} {now}"
         );
+    }
+}
+
+#[tokio::test]
+async fn an_append_that_is_refused_takes_no_other_of_its_run_along() {
+    let (world, mut client) = World::with_messages(0).await;
+    world.meddle(|mail, request| match &request.operation {
+        Operation::Change(Change::AppendEach { .. }) => Err(Refusal::OverQuota),
+        Operation::Change(Change::Append { message, .. }) if message.last_piece == "2" => {
+            Err(Refusal::OverQuota)
+        }
+        _ => mail.call(request),
+    });
+    let answers = pipelined(&mut client, &numbered(3, "APPEND INBOX {1+}\r\n#")).await;
+    let saved = Vec::from_iter(answers.iter().map(|it| it.contains("APPENDUID")));
+    assert_eq!(saved, [true, false, true]);
+    client.check("SEARCH ALL", &["* SEARCH 1 2", "a OK"]).await;
+}
+
+#[tokio::test]
+async fn a_run_of_moves_gives_each_copyuid_before_its_expunge_and_skips_no_other_change() {
+    let (world, mut client) = World::with_messages(5).await;
+    client.run("CREATE Other").await;
+    client.run("ENABLE QRESYNC").await;
+    client.run("SELECT INBOX").await;
+    let mut other = world.selected().await;
+    other.run(r"STORE 5 +FLAGS \Flagged").await;
+    other.run("UID MOVE 2 Other").await;
+    let answers = pipelined(&mut client, &numbered(4, "UID MOVE # Other")).await;
+    let validity = client.uid_validity("Other").await;
+    for (uid, copy) in [(1, 2), (3, 3), (4, 4)] {
+        let (before, _) = answers[uid - 1].split_once("* VANISHED").unwrap();
+        assert!(before.contains(&format!("[COPYUID {validity} {uid} {copy}]")));
+    }
+    assert!(!answers[1].contains("COPYUID") && answers[3].contains(r"\Flagged"));
+    assert!(answers[2].contains("VANISHED 3\r") && answers[3].contains("VANISHED 2,4\r"));
+    let told = |place: usize| answers[place].split_once("HIGHESTMODSEQ").unwrap().1;
+    assert!(told(0) == told(2) && told(2) != told(3), "{answers:?}");
+}
+
+#[tokio::test]
+async fn a_run_of_appends_may_be_an_accounts_first_change_or_skip_uids() {
+    let (world, mut client) = World::with_messages(0).await;
+    let mut uids = String::from("* SEARCH");
+    for _ in 0..2 {
+        world.take_calls();
+        for answer in pipelined(&mut client, &numbered(3, "APPEND INBOX {1+}\r\n#")).await {
+            let code = answer.strip_suffix("] Done\r\n").unwrap();
+            uids += &code[code.rfind(' ').unwrap()..];
+        }
+        assert_eq!(world.take_calls().len(), 1);
+        client.check("UID SEARCH ALL", &[&uids, "a OK"]).await;
+        world.mail.skip();
     }
 }

@@ -320,5 +320,6 @@ pub(super) fn is_about_messages(change: &Change) -> bool {
             | Change::StoreEach { .. }
             | Change::Expunge { .. }
             | Change::Copy { remove: true, .. }
+            | Change::CopyEach { remove: true, .. }
     )
 }

@@ -2,16 +2,17 @@
 
 use bytes::Bytes;
 use candor_events::{Kind, Uids};
-use candor_mail::{InternalDate, MAX_BATCH_BYTES, Refusal};
+use candor_mail::{MAX_BATCH_BYTES, Refusal};
 use candor_mime::Encoder;
 
 use crate::imap::connection::Connection;
 use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::pipeline;
 use crate::imap::syntax::{Announced, Append};
 use crate::imap::user::User;
 use crate::imap::view::View;
-use crate::intake::{Batch, Budget, Intake, Target};
+use crate::intake::{Batch, Budget, Intake, Saved, Target};
 use crate::{MailService, Transport, pace};
 
 pub async fn append(
@@ -21,30 +22,52 @@ pub async fn append(
     budget: Budget,
     command: Append,
 ) -> Outcome {
-    let mut message = command.first;
-    let now = InternalDate {
-        unix_seconds: jiff::Timestamp::now().as_second(),
-        zone_minutes: 0,
-    };
+    let message = command.first;
     let target = Target {
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
         folder: stored_name(&command.folder, &connection.out)?,
         prefix: Bytes::new(),
         flags: message.flags.clone(),
-        date: message.date.unwrap_or(now),
+        date: message.date_or_now(),
         watch: view.as_deref().map(View::watch),
     };
     let folder = &target.folder.clone();
+    let in_run = pipeline::append(connection, &user.service, &budget, (&target, &message));
+    let (result, count) = match in_run.await {
+        Some(result) => (result, 1),
+        None => save_alone(connection, user, budget, target, message).await?,
+    };
+    let uids = (result.as_ref().ok()).map(|it| Uids::adjacent(it.uid.0, count.into()));
+    user.record(Kind::Append { folder, uids }, result.as_ref().err());
+    let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
+    if let (Some(view), Some(news)) = (view, saved.news) {
+        view.absorb(news, &mut connection.out);
+    }
+    let (validity, first) = (saved.uid_validity.0, saved.uid.0);
+    Ok(Done::With(match first.saturating_add(count - 1) {
+        last if last == first => format!("APPENDUID {validity} {first}"),
+        last => format!("APPENDUID {validity} {first}:{last}"),
+    }))
+}
+
+/// Also gives the number of messages.
+async fn save_alone(
+    connection: &mut Connection<impl Transport>,
+    user: &User<impl MailService>,
+    budget: Budget,
+    target: Target,
+    mut message: Announced,
+) -> Result<(Result<Saved, Refusal>, u32), Failure> {
     let mut intake = Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
     let mut next = receive(connection, &message, &mut intake).await?;
-    let (result, count) = if next.is_none() {
+    Ok(if next.is_none() {
         let saving = async { intake.finish().await.pop().expect("there is one target") };
         (connection.keep_alive(saving).await, 1)
     } else {
         let mut batch = Batch::new(user.service.clone(), budget, target, intake);
         loop {
-            let date = message.date.unwrap_or(now);
+            let date = message.date_or_now();
             if let Err(refusal) = batch.end_message(message.flags, date).await {
                 // A client that keeps to the limits must get to hear why, however early this is.
                 if !matches!(refusal, Refusal::OverLimit(_)) {
@@ -59,18 +82,7 @@ pub async fn append(
         }
         let count = batch.count() as u32;
         (connection.keep_alive(batch.finish()).await, count)
-    };
-    let uids = (result.as_ref().ok()).map(|it| Uids::adjacent(it.uid.0, count.into()));
-    user.record(Kind::Append { folder, uids }, result.as_ref().err());
-    let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
-    if let (Some(view), Some(news)) = (view, saved.news) {
-        view.absorb(news, &mut connection.out);
-    }
-    let (validity, first) = (saved.uid_validity.0, saved.uid.0);
-    Ok(Done::With(match first.saturating_add(count - 1) {
-        last if last == first => format!("APPENDUID {validity} {first}"),
-        last => format!("APPENDUID {validity} {first}:{last}"),
-    }))
+    })
 }
 
 /// Reads the message and the rest of its line, which may announce another.

@@ -5,6 +5,7 @@ use candor_mail::{Answer, Change, Refusal};
 use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
+use crate::imap::pipeline;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Name, Target};
 use crate::{MailService, Transport};
@@ -48,9 +49,39 @@ async fn transfer(
     remove: bool,
 ) -> Result<Option<String>, Failure> {
     let to = stored_name(to, &selection.connection.out)?;
+    let answer = match pipeline::copy(selection, target, &to, remove).await? {
+        Some(answer) => answer,
+        None => change_alone(selection, target, to, remove).await?,
+    };
+    match answer {
+        Answer::Copied { source, .. } if source.is_empty() => match target.has_sequence_numbers() {
+            true => Err(Failure::EXPUNGED),
+            false => Ok(None),
+        },
+        Answer::Copied {
+            uid_validity,
+            source,
+            first,
+        } => {
+            let copies = match source.len() - 1 {
+                0 => first.0.to_string(),
+                more => format!("{}:{}", first.0, u64::from(first.0) + more),
+            };
+            let (validity, source) = (uid_validity.0, spell_set(&source));
+            Ok(Some(format!("COPYUID {validity} {source} {copies}")))
+        }
+        other => Err(Failure::unexpected(other)),
+    }
+}
+
+async fn change_alone(
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
+    target: &Target,
+    to: String,
+    remove: bool,
+) -> Result<Answer, Failure> {
     let uids = selection.uids_to_change(target).await?;
-    let is_by_sequence = target.has_sequence_numbers();
-    if is_by_sequence {
+    if target.has_sequence_numbers() {
         // RFC 2180 wants none copied if one is gone, but the store would copy the others. One
         // that goes after this look is merely missing from COPYUID, as it would be by UID.
         if uids.len() > 1 {
@@ -71,23 +102,5 @@ async fn transfer(
         // It may be the selected folder that is missing, and then creating the other is no use.
         selection.refresh().await?;
     }
-    match answer.map_err(Failure::or_try_create)? {
-        Answer::Copied { source, .. } if source.is_empty() => match is_by_sequence {
-            true => Err(Failure::EXPUNGED),
-            false => Ok(None),
-        },
-        Answer::Copied {
-            uid_validity,
-            source,
-            first,
-        } => {
-            let copies = match source.len() - 1 {
-                0 => first.0.to_string(),
-                more => format!("{}:{}", first.0, u64::from(first.0) + more),
-            };
-            let (validity, source) = (uid_validity.0, spell_set(&source));
-            Ok(Some(format!("COPYUID {validity} {source} {copies}")))
-        }
-        other => Err(Failure::unexpected(other)),
-    }
+    answer.map_err(Failure::or_try_create)
 }

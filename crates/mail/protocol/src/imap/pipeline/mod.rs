@@ -6,14 +6,20 @@
 //!
 //! If that call fails, each command makes its own, and so gets its own outcome.
 
+mod appends;
+mod copies;
 mod fetches;
 mod statuses;
 mod stores;
 
 use std::collections::VecDeque;
 
-use candor_mail::{Folder, Message, Watch};
+use candor_mail::{
+    Answer, Changes, Expunged, Folder, Message, ModSeq, News, Refusal, UidSet, Watch,
+};
 
+pub use appends::append;
+pub use copies::copy;
 pub use fetches::fetch;
 pub use statuses::status;
 use stores::Stored;
@@ -21,6 +27,7 @@ pub use stores::store;
 
 use super::rows::held_bytes;
 use super::view::View;
+use crate::intake::Saved;
 
 #[derive(Default)]
 pub struct Pipeline {
@@ -37,6 +44,8 @@ enum Part {
     Status(Option<Folder>),
     Fetch(Vec<Message>),
     Store(Box<Stored>),
+    Append(Box<Saved>),
+    Copy(Box<(Answer, Option<News>)>),
 }
 
 impl Pipeline {
@@ -48,7 +57,7 @@ impl Pipeline {
     /// Call it between commands. No answer may be older than news that the client has had.
     pub fn drop_stale_reads(&mut self, view: Option<&View>) {
         let is_kept = match self.parts.front() {
-            Some(Part::Store(_)) => true,
+            Some(Part::Store(_) | Part::Append(_) | Part::Copy(_)) => true,
             Some(_) => view.map(View::watch) == self.read_at,
             None => false,
         };
@@ -61,6 +70,7 @@ impl Pipeline {
         let of_part = |part: &Part| match part {
             Part::Status(folder) => folder.as_ref().map_or(0, |it| it.name.len()),
             Part::Fetch(messages) => messages.iter().map(held_bytes).sum(),
+            Part::Append(_) | Part::Copy(_) => 0,
             Part::Store(stored) => stored.unchanged.iter().flatten().map(held_bytes).sum(),
         };
         self.parts.iter().map(of_part).sum()
@@ -75,5 +85,36 @@ impl Pipeline {
     /// The run's other commands go alone too, or each would try the same again.
     fn give_up_run(&mut self, commands: usize) {
         self.left_alone = commands - 1;
+    }
+
+    /// Fails if the refusal is the first command's own: that has had its wait. Any other may be due to a later one.
+    fn give_up_changes(&mut self, commands: usize, refusal: Refusal) -> Result<(), Refusal> {
+        self.give_up_run(commands);
+        match refusal.is_temporary() && refusal != Refusal::NoRoom {
+            true => Err(refusal),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The news, if it is of nothing but so many changes of the run's own, which came after `before`.
+fn own_news(news: &Option<News>, before: Watch, changes: u64) -> Option<&Changes> {
+    let Some(News::Changes(news)) = news else {
+        return None;
+    };
+    (news.complete && news.watch.known.0.0 == before.known.0.0 + changes).then_some(news)
+}
+
+/// Tells of nothing, but takes the view as far as `known`.
+fn empty_news(news: &Changes, known: ModSeq) -> Changes {
+    Changes {
+        added: UidSet::new(),
+        expunged: Expunged::These(UidSet::new()),
+        flags: Vec::new(),
+        watch: Watch {
+            known: (known, news.watch.known.1),
+            ..news.watch
+        },
+        ..*news
     }
 }

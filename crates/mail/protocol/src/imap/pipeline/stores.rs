@@ -1,9 +1,9 @@
 //! A run of STORE, each to other messages. They share a commit, and each has its own MODSEQ.
 
-use candor_mail::{Answer, Change, Changes, Expunged, FlagChange, Message, ModSeq, News};
-use candor_mail::{MAX_FLAG_CHANGES, Operation, Refusal, UidSet, Watch};
+use candor_mail::{Answer, Change, Changes, FlagChange, Message, ModSeq, News};
+use candor_mail::{MAX_FLAG_CHANGES, Operation, UidSet, Watch};
 
-use super::Part;
+use super::{Part, empty_news};
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{self, Extras};
 use crate::imap::selection::Selection;
@@ -63,10 +63,8 @@ async fn change_run(
     let reply = match sending.await {
         Ok(reply) => reply,
         Err(refusal) => {
-            selection.connection.pipeline.give_up_run(sets.len());
-            // This command has had its wait. Any other refusal may be due to a later one.
-            let is_own = refusal.is_temporary() && refusal != Refusal::NoRoom;
-            return if is_own { Err(refusal.into()) } else { Ok(()) };
+            let pipeline = &mut selection.connection.pipeline;
+            return Ok(pipeline.give_up_changes(sets.len(), refusal)?);
         }
     };
     let Answer::Stored {
@@ -160,14 +158,8 @@ fn share_out(news: &Changes, mut known: ModSeq, parts: &mut [Stored]) {
         known = part.modseq.unwrap_or(known);
         let own = news.flags.iter().filter(|it| Some(it.1) == part.modseq);
         part.news = Some(News::Changes(Changes {
-            added: UidSet::new(),
-            expunged: Expunged::These(UidSet::new()),
             flags: own.cloned().collect(),
-            watch: Watch {
-                known: (known, news.watch.known.1),
-                ..news.watch
-            },
-            ..*news
+            ..empty_news(news, known)
         }));
     }
 }

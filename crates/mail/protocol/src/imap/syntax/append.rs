@@ -21,6 +21,13 @@ pub struct Announced {
 }
 
 impl Announced {
+    pub fn date_or_now(&self) -> InternalDate {
+        self.date.unwrap_or_else(|| InternalDate {
+            unix_seconds: jiff::Timestamp::now().as_second(),
+            zone_minutes: 0,
+        })
+    }
+
     pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         cursor.space()?;
         let (mut flags, mut date) = (Flags::default(), None);
