@@ -4,6 +4,7 @@
 //! the node with the lower id dials. One task for each peer (`peer.rs`) owns that link's state.
 
 mod accept;
+mod congestion;
 pub(crate) mod credentials;
 mod dozing;
 pub(crate) mod framing;

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::accept::{Arrival, in_time};
+use super::congestion::avoid_bbr;
 use super::credentials::Terms;
 use super::dozing::Traffic;
 use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
@@ -207,7 +208,10 @@ impl PeerTask {
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
         (self.peer).note_link(Some((streams.run, streams.terms.credential)));
         let watched = [Lane::Log, Lane::Calls].map(|lane| streams.lanes[lane as usize].socket());
-        let sockets = Arc::new(watched.into_iter().flatten().collect());
+        let sockets = Arc::new(Vec::from_iter(watched.into_iter().flatten()));
+        if let Err(error) = sockets.iter().try_for_each(avoid_bbr) {
+            tracing::warn!("the link to node {node} may use BBR, which adds pauses: {error}");
+        }
         *self.peer.sockets.lock() = Arc::downgrade(&sockets);
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
