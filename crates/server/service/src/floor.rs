@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-/// About the longest that work waits behind other work while there is a thread to spare.
-const JOIN_IN_AFTER: Duration = Duration::from_millis(1);
+/// About the longest that work waits behind other work while there is a thread to spare. A delivery
+/// meets it a dozen times. Less costs more processor time: journal/the-healthy-tail.md has the curve.
+const JOIN_IN_AFTER: Duration = Duration::from_micros(200);
 /// Each thread keeps memory of its own, and a full server's mail needs less than one.
 const MAX_THREADS: usize = 8;
 /// While a thread stands by, work from outside the runtime waits for the next packet. With fewer
