@@ -38,11 +38,12 @@ const RECOVERY_POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// What to do to node 2, one after the other. The cluster recovers in between
+    /// What to do to node 2, one after the other. The cluster recovers in between.
+    /// Put `lies` last: a disk that has been named a liar gets no actives back
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "healthy,lies,iops,stalls,delay,loss,cpu,pause,storm,kill"
+        default_value = "healthy,iops,stalls,delay,loss,cpu,pause,kill,storm,lies"
     )]
     faults: Vec<Fault>,
     /// Instead, time single commands, pipelines and long downloads on the idle fleet
