@@ -5,7 +5,7 @@
 //! fade, and enough of them bring the vote. A node has one vote, so most nodes are never suspects.
 //!
 //! That takes most of a second. A *spell* of waits brings the vote at once, if it is far longer than
-//! any that a node has lately had, and this node has gone on writing meanwhile.
+//! those that nodes have lately had, and this node has gone on writing meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,6 +32,9 @@ const SPELL_FOR_VOTE: Duration = Duration::from_millis(150);
 /// The same, until this node has run for long enough to know what is usual.
 const SPELL_FOR_VOTE_AFTER_START: Duration = Duration::from_millis(300);
 const TIMES_LONGER_THAN_USUAL: u32 = 3;
+/// Among so many, the one with the longest spell does not say what is usual. Or one noisy node
+/// would hide the sickness of any other.
+const PARTNERS_TO_LEAVE_ONE_OUT: usize = 4;
 /// A partner that is struck for less than one part in this many of the time never gets there.
 const TOLERATED_ONE_IN: u32 = 20;
 /// The vote stands until the partner has gone this long without the symptom.
@@ -177,9 +180,15 @@ impl Judge {
             Some(at) if now >= at + REMEMBER_FOR => SPELL_FOR_VOTE,
             _ => SPELL_FOR_VOTE_AFTER_START,
         };
-        let usual = (self.partners.iter())
-            .map(|(&other, it)| it.spells.longest(now, usize::from(other == node)))
-            .fold(self.own_spells.longest(now, 0), Duration::max);
+        let mut longest = Vec::from_iter(
+            (self.partners.iter())
+                .map(|(&other, it)| it.spells.longest(now, usize::from(other == node))),
+        );
+        longest.sort_unstable();
+        if longest.len() >= PARTNERS_TO_LEAVE_ONE_OUT {
+            longest.pop();
+        }
+        let usual = (longest.into_iter()).fold(self.own_spells.longest(now, 0), Duration::max);
         // A node that has written nothing cannot tell whether it would have waited too.
         self.wrote_at >= spell.began_at + SHORTEST_WAIT
             && spell.length >= least.max(usual * TIMES_LONGER_THAN_USUAL)

@@ -172,6 +172,24 @@ fn one_stall_makes_a_suspect_only_where_stalls_are_unusual() {
 }
 
 #[test]
+fn one_noisy_node_of_many_hides_no_others_silence() {
+    for (noisy, suspects) in [(1, 1), (2, 0)] {
+        let mut fleet = Fleet::new(6);
+        fleet.run_for(30 * SECOND);
+        for node in 2..2 + noisy {
+            fleet.machines[node].log_write_time = 7 * STEP;
+            fleet.run_for(STEP);
+            fleet.machines[node].log_write_time = Duration::ZERO;
+            fleet.run_for(SECOND);
+        }
+        assert_eq!(fleet.suspects(), []);
+        fleet.machines[1].link_delay = 60 * SECOND;
+        fleet.run_for(14 * STEP);
+        assert_eq!(fleet.machines[0].health.suspects().len(), suspects);
+    }
+}
+
+#[test]
 fn a_storm_of_bad_pages_makes_a_suspect_and_a_few_do_not() {
     let mut fleet = Fleet::new(3);
     let health = fleet.machines[2].health.clone();
