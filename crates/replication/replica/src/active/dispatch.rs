@@ -1,7 +1,8 @@
 //! When records and probes leave, and for which passive. Nothing here bears on what is safe.
 //!
 //! A log write costs much the same however little it holds. So the records that come while a group
-//! is uncommitted wait for it, and leave as the next. A lone client never waits, nor does a probe.
+//! is being written here wait for that, and leave as the next. They do not wait for its round trip.
+//! A lone client never waits, nor does a probe.
 //! And since one acker is enough, only the one that is ahead is served at once. The other is the
 //! *standby*, and gets larger batches.
 
@@ -53,7 +54,6 @@ impl<T: Copy + Ord> Flight<T> {
 pub(super) struct Progress {
     pub end: Position,
     pub durable: Position,
-    pub committed: Position,
     /// Synced on a passive that counts.
     pub on_acker: Position,
     /// The highest probe that such a passive has echoed.
@@ -121,7 +121,7 @@ impl Dispatch {
     pub fn release(&mut self, progress: Progress, is_urgent: bool, now: Duration) {
         let is_urgent = is_urgent || self.first.is_none();
         if is_urgent
-            || (self.records.awaited_until(progress.committed, now)).is_none()
+            || (self.records.awaited_until(progress.durable, now)).is_none()
             || progress.end - self.released() >= GROUP_BYTES
         {
             self.records.leave(progress.end, now);
@@ -134,7 +134,7 @@ impl Dispatch {
 
     /// When the next awaited answer will be late.
     pub fn deadline(&self, progress: Progress, now: Duration) -> Option<Duration> {
-        let records = self.records.awaited_until(progress.committed, now);
+        let records = self.records.awaited_until(progress.durable, now);
         let probes = self.probes.awaited_until(progress.proven, now);
         let synced = self.synced.awaited_until(progress.on_acker, now);
         [records, synced, probes].into_iter().flatten().min()
@@ -169,8 +169,7 @@ mod tests {
     fn progress(end: u64, committed: u64, proven: u64) -> Progress {
         Progress {
             end: Position(end),
-            durable: Position(end),
-            committed: Position(committed),
+            durable: Position(committed),
             on_acker: Position(committed),
             proven,
         }
@@ -197,7 +196,11 @@ mod tests {
                 (Position(100), probe)
             );
         }
-        dispatch.release(progress(300, 100, 1), false, NOW);
+        let only_synced_here = Progress {
+            on_acker: Position(0),
+            ..progress(300, 100, 1)
+        };
+        dispatch.release(only_synced_here, false, NOW);
         assert_eq!(dispatch.released(), Position(300));
     }
 
@@ -210,7 +213,9 @@ mod tests {
 
     #[test]
     fn nothing_waits_for_a_late_answer() {
-        let (mut dispatch, progress) = (awaiting_answers(), progress(200, 0, 1));
+        let (mut dispatch, mut progress) = (awaiting_answers(), progress(200, 0, 1));
+        progress.durable = Position(50);
+        dispatch.release(progress, false, NOW);
         assert!(!dispatch.is_acker_late(progress, NOW));
         let deadline = dispatch.deadline(progress, NOW).unwrap();
         assert!(dispatch.is_acker_late(progress, deadline));
@@ -220,10 +225,10 @@ mod tests {
 
     #[test]
     fn an_acker_is_not_late_for_being_as_slow_as_this_copys_own_disk() {
-        let (mut dispatch, synced) = (awaiting_answers(), progress(200, 100, 1));
-        let unsynced = Progress {
-            durable: Position(100),
-            ..synced
+        let (mut dispatch, unsynced) = (awaiting_answers(), progress(200, 100, 1));
+        let synced = Progress {
+            durable: Position(200),
+            ..unsynced
         };
         dispatch.release(unsynced, false, NOW);
         let later = NOW + 10 * ACK_LATE_AFTER;

@@ -304,7 +304,6 @@ impl Active {
         Progress {
             end: cx.store.end().position,
             durable: cx.store.durable(),
-            committed: cx.store.committed(),
             on_acker,
             proven,
         }
