@@ -142,6 +142,7 @@ impl Users {
         intended: Instant,
         admit: impl Fn(UserId) -> Option<T>,
     ) -> anyhow::Result<Option<Sample>> {
+        candor_probe::lasted("b.late", intended.elapsed(), 0);
         let kind = self.mix.choose(random);
         let (user, plan, _admission) = loop {
             let user = match kind {
@@ -161,6 +162,7 @@ impl Users {
             _ => None,
         };
         let bytes = (self.carry_out(user, plan).await).with_context(|| format!("{kind:?}"))?;
+        if bytes <= 1 << 20 { match kind { Kind::Deliver => candor_probe::lasted("SAVE", intended.elapsed(), bytes), Kind::Open => candor_probe::lasted("OPEN", intended.elapsed(), bytes), Kind::Poll => candor_probe::lasted("POLL", intended.elapsed(), 0), _ => {} } }
         Ok(Some(Sample {
             kind,
             user,
@@ -261,6 +263,7 @@ impl Users {
                 seed: self.seed,
                 id,
             };
+            let began = candor_probe::now();
             let bytes = match letter.approximate_bytes() <= MAX_INLINE_BYTES {
                 true => letter.write(),
                 false => spawn_blocking(move || letter.write())
@@ -268,6 +271,7 @@ impl Users {
                     .unwrap_or_default(),
             };
             let digest = Digest::of(&bytes);
+            if bytes.len() <= 1 << 20 { candor_probe::span("b.letter", began, 0); }
             users().for_each(|user| user.mailbox.lock().begin_delivery(id, digest));
             let attempt = async {
                 let mut sender = match pool.take() {

@@ -102,6 +102,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     let mut traffic = Traffic::prepare(&servers.cluster, &options).await?;
     let mut lines = Vec::new();
     for &fault in &options.faults {
+        if let (Ok(dir), Ok(knobs)) = (std::env::var("PROBE"), std::env::var("KNOBS")) { std::fs::write(format!("{dir}/knobs"), knobs.split(',').nth(lines.len()).unwrap_or_default())?; }
         let length = Duration::from_secs(options.seconds);
         let window = measure(&mut servers, &mut traffic, fault, length).await?;
         let line = window.summary();
@@ -152,6 +153,7 @@ async fn measure(
         anyhow::Ok(struck_at)
     };
     let (mut samples, struck_at) = tokio::try_join!(traffic.run_until(start + length), trouble)?;
+    candor_probe::lasted("WINDOW", start.elapsed(), 0);
     let is_spared = |user| fault == Fault::Healthy || traffic.entry_node(user) != VICTIM;
     samples.retain(|it| it.intended >= start && is_spared(it.user));
 

@@ -120,6 +120,7 @@ fn delay_packets(device: Iface, one_way: Duration, seed: u64) -> Arc<Mutex<Condi
         for (due, packet) in queued {
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             let _ = device.send(&packet);
+            if due.elapsed().as_nanos() / 10 % 7 == 0 { candor_probe::lasted("b.line", due.elapsed(), 0); }
         }
     });
     conditions

@@ -53,6 +53,7 @@ struct Open {
     database: Database,
     askers: FxHashMap<u64, Asker>,
     next_ticket: u64,
+    timed: FxHashMap<u64, (&'static str, u64)>,
     is_ticking: bool,
     /// The one that is being waited for.
     alarm: Option<Duration>,
@@ -114,7 +115,7 @@ impl HostedCopy {
         state.open = Ok(Open {
             database,
             askers: FxHashMap::default(),
-            next_ticket: 0,
+            next_ticket: 0, timed: FxHashMap::default(),
             is_ticking: false,
             alarm: None,
             was_serving: false,
@@ -215,6 +216,7 @@ impl HostedCopy {
     /// Work that comes together shares one log write, and one message to each passive.
     pub fn drive(self: &Arc<Self>, host: &Host, work: impl IntoIterator<Item = Work>) {
         let mut outgoing = Outgoing::default();
+        let began = candor_probe::now();
         let mut state = self.state.lock();
         let now = host.now();
         for work in work {
@@ -271,6 +273,7 @@ impl HostedCopy {
                         continue;
                     }
                 };
+                if let Some((name, began)) = open.timed.remove(&ticket) { candor_probe::span(name, began, 0); }
                 let asker = open.askers.remove(&ticket);
                 (outgoing.responses).extend(asker.map(|asker| (asker, response)));
             }
@@ -278,6 +281,7 @@ impl HostedCopy {
             self.notice_changes(host, open);
         }
         drop(state);
+        if candor_probe::now() > began + 500 { candor_probe::span("lock>.5", began, 0); }
         for (asker, response) in outgoing.responses {
             host.respond(asker, response);
         }
@@ -432,6 +436,7 @@ impl Open {
             let forgotten = self.interests.add(account, recipient, interest).into_iter();
             (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
         }
+        self.timed.insert(self.next_ticket + 1, (crate::router::label(&call.request)[1], candor_probe::now()));
         Ticket(self.ticket_for(asker))
     }
 

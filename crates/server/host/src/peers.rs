@@ -78,11 +78,12 @@ impl Host {
 
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
         let (links, lane) = (&self.0.links, frame.lane());
+        let stamp = |frame: Frame| { let mut parts = frame.encode(); parts.rest.push(Bytes::copy_from_slice(&candor_probe::now().to_le_bytes())); parts };
         let is_for_anyone = matches!(frame, Frame::Ask(_, Question::Members | Question::Report));
         match frame.is_harmless() {
-            true => links.send_parts(to, lane, frame.encode()),
+            true => links.send_parts(to, lane, stamp(frame)),
             false if !is_for_anyone && !self.knows_members() => false,
-            false => links.send_if_verified(to, lane, frame.encode()),
+            false => links.send_if_verified(to, lane, stamp(frame)),
         }
     }
 
@@ -243,10 +244,12 @@ impl LinkHandler for Host {
         }
     }
 
-    fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
+    fn frames(&self, node: NodeId, lane: Lane, frames: &mut Vec<Bytes>) {
         let mut batches = BTreeMap::<DatabaseId, Vec<Work>>::new();
         let is_verified = self.0.links.is_verified(node) && self.knows_members();
-        for frame in frames.drain(..) {
+        for mut frame in frames.drain(..) {
+            let sent = u64::from_le_bytes(frame.split_off(frame.len() - 8)[..].try_into().unwrap());
+            candor_probe::span(["netlog", "netcall", "netbulk"][lane as usize], sent, frame.len());
             let sorted = match Frame::decode(&frame) {
                 Ok(Frame::Ask(id, question)) if !is_verified => {
                     let response = match question {

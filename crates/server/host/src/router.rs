@@ -100,6 +100,17 @@ impl SharedRoute {
     }
 }
 
+pub(crate) fn label(request: &Request) -> [&'static str; 2] {
+    use candor_mail::{Change, Operation, Query};
+    match &request.operation {
+        Operation::Change(Change::Append { .. } | Change::File { .. }) => ["c.save", "a.save"],
+        Operation::Change(_) => ["c.chg", "a.chg"],
+        Operation::Query(Query::Content { .. }) => ["c.more", "a.more"],
+        Operation::Query(Query::Messages { content_bytes: 1.., .. }) => ["c.body", "a.body"],
+        Operation::Query(_) => ["c.query", "a.query"],
+    }
+}
+
 impl Host {
     /// The machine may have been frozen until so long ago, whatever its clocks say.
     pub fn surely_awake(&self) -> Duration {
@@ -123,6 +134,7 @@ impl Host {
             call,
             is_done: false,
         };
+        let began = candor_probe::now();
         let mut sending = pin!(None);
         loop {
             match step {
@@ -139,6 +151,7 @@ impl Host {
                 Step::Wait => {}
                 Step::Done(result) => {
                     pending.is_done = true;
+                    candor_probe::span(label(request)[0], began, 0);
                     return result;
                 }
             }

@@ -76,7 +76,7 @@ impl Floor {
 
     /// For a thread that is out of work: how long it must stand by before it asks again.
     fn claim(&self, me: ThreadId, now: Instant) -> Option<Duration> {
-        if self.calls.load(Relaxed) < BUSY_CALLS {
+        if self.calls.load(Relaxed) < BUSY_CALLS || candor_probe::knob('f') {
             return None;
         }
         let mut holder = self.holder.lock();

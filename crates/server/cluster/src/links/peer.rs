@@ -209,6 +209,18 @@ impl PeerTask {
         let watched = [Lane::Log, Lane::Calls].map(|lane| streams.lanes[lane as usize].socket());
         let sockets = Arc::new(watched.into_iter().flatten().collect());
         *self.peer.sockets.lock() = Arc::downgrade(&sockets);
+        let weak: std::sync::Weak<Vec<std::os::fd::OwnedFd>> = Arc::downgrade(&sockets);
+        tokio::spawn(async move {
+            let mut last = "bbr";
+            while let Some(sockets) = weak.upgrade() {
+                let name = if candor_probe::knob('c') { "cubic" } else if candor_probe::knob('r') { "reno" } else { "bbr" };
+                if std::mem::replace(&mut last, name) != name {
+                    for socket in sockets.iter() { nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::TcpCongestion, &name.into()).unwrap(); }
+                }
+                drop(sockets);
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 

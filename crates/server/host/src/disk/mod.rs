@@ -63,7 +63,18 @@ impl DiskQueue {
         then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
     ) {
         let (results, then): (_, Then) = (self.results.clone(), Box::new(then));
-        let then = Box::new(move |result| results.add(then, result));
+        let (began, bytes) = (candor_probe::now(), request.bytes());
+        let name = match &request {
+            Request::Read { .. } => "read",
+            Request::Write { sync: true, .. } if request.file().kind == FileKind::Log => "logsync",
+            Request::Write { sync: false, .. } => "write",
+            _ => "fsync",
+        };
+        let then = Box::new(move |result| {
+            candor_probe::span(name, began, bytes);
+            let ended = candor_probe::now();
+            results.add(Box::new(move |result| { candor_probe::span("handin", ended, 0); then(result) }), result)
+        });
         let kind = request.file().kind;
         let is_bulk = kind == FileKind::Pages || kind.is_segment();
         if !(is_bulk && matches!(request, Request::Write { .. })) {

@@ -35,6 +35,7 @@ impl Pool {
     }
 
     pub fn submit(&self, request: Request, then: Then) {
+        if request.file().kind == FileKind::Log && matches!(request, Request::Write {..}) { candor_probe::span("poollog", candor_probe::now(), 0); }
         let workers = match &request {
             Request::Read { .. } | Request::Length { .. } | Request::Segments { .. } => &self.reads,
             Request::Write { file, .. } if file.kind == FileKind::Log => &self.log,

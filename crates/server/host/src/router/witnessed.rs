@@ -38,6 +38,7 @@ impl Host {
         if matches!(word, Some(Response::Witness(it)) if witnesses.include(it)) {
             return Some(Event::Answer(*result));
         }
+        candor_probe::span("nowitness", candor_probe::now(), 0);
         self.route(database).update(|it| it.witness_failed(acker));
         None
     }
