@@ -29,7 +29,7 @@ const TASKS_BETWEEN_POLLS: u32 = 127;
 pub struct Floor {
     calls: AtomicUsize,
     /// And when it last ran out of work.
-    holder: Mutex<Option<(ThreadId, Instant)>>,
+    holder: Mutex<[Option<(ThreadId, Instant)>; 3]>,
     /// Only the first in line watches the clock.
     line: Mutex<()>,
 }
@@ -79,13 +79,13 @@ impl Floor {
         if self.calls.load(Relaxed) < BUSY_CALLS || candor_probe::knob('f') {
             return None;
         }
-        let mut holder = self.holder.lock();
-        match *holder {
-            Some((other, since)) if other != me && now < since + JOIN_IN_AFTER => {
-                Some(since + JOIN_IN_AFTER - now)
-            }
+        let patience = if candor_probe::knob('g') { JOIN_IN_AFTER / 4 } else { JOIN_IN_AFTER };
+        let holders = &mut self.holder.lock()[..1 + usize::from(candor_probe::knob('h')) + 2 * usize::from(candor_probe::knob('i'))];
+        let seat = holders.iter_mut().min_by_key(|it| (it.is_none_or(|it| it.0 != me), it.map(|it| it.1))).unwrap();
+        match *seat {
+            Some((other, since)) if other != me && now < since + patience => Some(since + patience - now),
             _ => {
-                *holder = Some((me, now));
+                *seat = Some((me, now));
                 None
             }
         }

@@ -9,7 +9,12 @@ static KNOBS: AtomicU64 = AtomicU64::new(0);
 static ON: LazyLock<bool> = LazyLock::new(|| {
     let Ok(dir) = std::env::var("PROBE") else { return false };
     let mut file = std::io::BufWriter::new(std::fs::File::create(format!("{dir}/{}", std::process::id())).unwrap());
+    let (mut used, is_node) = (0, std::env::args().any(|it| it == "node"));
     std::thread::spawn(move || loop {
+        let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
+        let total: usize = stat.split(' ').skip(13).take(2).map(|it| it.parse::<usize>().unwrap()).sum();
+        let ticks = total - std::mem::replace(&mut used, total);
+        if is_node { _ = writeln!(file, "cpu% {} {} 0", now(), ticks * 5000); }
         let knobs = std::fs::read(format!("{dir}/knobs")).unwrap_or_default();
         KNOBS.store(knobs.iter().filter(|it| it.is_ascii_lowercase()).fold(0, |all, it| all | 1 << (it - b'a')), Relaxed);
         std::thread::sleep(Duration::from_millis(200));
