@@ -32,6 +32,7 @@ pub struct Floor {
     holder: Mutex<[Option<(ThreadId, Instant)>; 3]>,
     /// Only the first in line watches the clock.
     line: Mutex<()>,
+    deputy: Mutex<()>,
 }
 
 /// A client's call that is under way.
@@ -65,7 +66,15 @@ impl Floor {
     }
 
     fn stand_by(&self) {
-        let wait = || self.claim(thread::current().id(), Instant::now());
+        if candor_probe::knob('d') && let Some(_deputy) = self.deputy.try_lock() {
+            let patience = JOIN_IN_AFTER / if candor_probe::knob('e') { 8 } else { 4 };
+            while let Some(time) = self.claim(thread::current().id(), Instant::now(), patience) {
+                thread::sleep(time);
+            }
+            return;
+        }
+        let patience = if candor_probe::knob('g') { JOIN_IN_AFTER / 4 } else { JOIN_IN_AFTER };
+        let wait = || self.claim(thread::current().id(), Instant::now(), patience);
         if wait().is_some() {
             let _first = self.line.lock();
             while let Some(time) = wait() {
@@ -75,11 +84,10 @@ impl Floor {
     }
 
     /// For a thread that is out of work: how long it must stand by before it asks again.
-    fn claim(&self, me: ThreadId, now: Instant) -> Option<Duration> {
+    fn claim(&self, me: ThreadId, now: Instant, patience: Duration) -> Option<Duration> {
         if self.calls.load(Relaxed) < BUSY_CALLS || candor_probe::knob('f') {
             return None;
         }
-        let patience = if candor_probe::knob('g') { JOIN_IN_AFTER / 4 } else { JOIN_IN_AFTER };
         let holders = &mut self.holder.lock()[..1 + usize::from(candor_probe::knob('h')) + 2 * usize::from(candor_probe::knob('i'))];
         let seat = holders.iter_mut().min_by_key(|it| (it.is_none_or(|it| it.0 != me), it.map(|it| it.1))).unwrap();
         match *seat {

@@ -98,7 +98,7 @@ impl DiskQueue {
 
     fn run_page_writes(self: &Arc<Self>) {
         let bound = self.haste.lock().bound(Instant::now());
-        self.page_writes.lock().set_limit(bound);
+        self.page_writes.lock().set_limit(if candor_probe::knob('s') { bound / 16 } else { bound });
         for ((request, then), taken) in std::iter::from_fn(|| self.page_writes.lock().next()) {
             let queue = self.clone();
             let then = move |result| {
@@ -124,6 +124,7 @@ impl DiskQueue {
 
     fn run(&self, request: Request, then: Then) {
         if let Some(ring) = &self.ring
+ && !(candor_probe::knob('p') && matches!(request, Request::Write { sync: true, .. }))
             && let Some(shortcut) = self.disk.shortcut(&request)
         {
             return ring.submit(shortcut, request, then);

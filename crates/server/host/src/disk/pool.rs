@@ -51,6 +51,9 @@ impl Pool {
             piece_bytes,
         } = request
         else {
+            if candor_probe::knob('u') && Arc::ptr_eq(workers, &self.log) {
+                return workers.push(Box::new(move || then(candor_ring::urgently(|| request.run(&*disk)))));
+            }
             return workers.push(Box::new(move || then(request.run(&*disk))));
         };
         // The allocator keeps half a MiB for each thread and size, so the many readers take none.
