@@ -1,0 +1,125 @@
+//! What can be asked of a database without changing it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+/// Each names the [`Answer`] that it gets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// `Done`. Useful with a watch.
+    Nothing,
+    /// `Account`. It reads nothing of the mailbox.
+    Account,
+    /// `Access`: all that a login needs. It reads nothing of the mailbox either.
+    Access,
+    /// `Usage`.
+    Usage,
+    /// `Quota`. Of an account that has none, it reads nothing of the mailbox.
+    Quota,
+    /// `Accounts`: the next few of the database, in order. None means the end.
+    Accounts { after: Option<Address> },
+    /// `Done`, or the refusal `AccountsInDoubt`.
+    AccountsConfirmed,
+    /// `Names`: all of them as they are at one moment, each followed by those under it. Or
+    /// `ManyNames`, which costs nothing, and lets the asker limit how often it asks for so much.
+    Names {
+        with_subscriptions: bool,
+        even_if_many: bool,
+    },
+    /// `Folders`: those that exist, in the same order. At most [`MAX_DESCRIBED`].
+    Folders { names: Vec<String> },
+    /// `Folder`.
+    Folder { name: String },
+    /// `Opened`.
+    Open { name: String },
+    /// `Opened`. The messages that no session has claimed become recent for this caller alone.
+    Select { name: String },
+    /// `Marked`.
+    Marked { folder: FolderId },
+    /// `Messages`: the first of `uids` that exist and changed after `changed_since`, in order.
+    Messages {
+        folder: FolderId,
+        uids: UidSet,
+        changed_since: ModSeq,
+        with_structure: bool,
+        /// How much of the start of each message to include. At most [`PIECE_BYTES`] are, and
+        /// a packed block that would take more room than this is left out.
+        content_bytes: u64,
+    },
+    /// `Content`: the bytes from `offset` on, at most [`PIECE_BYTES`]. None means the end.
+    /// Packed blocks come whole, so it may start earlier, and end later or sooner.
+    Content {
+        folder: FolderId,
+        uid: Uid,
+        offset: u64,
+        length: u64,
+    },
+    /// `Quarantined`: whether the mailbox is read-only because it needs a page that is lost.
+    Quarantined,
+    /// `Expunges`: the UIDs that went after that change.
+    Expunges { folder: FolderId, after: ModSeq },
+    /// `Origins`: those that exist, closed or not, in the same order. At most [`MAX_DESCRIBED`].
+    Origins { names: Vec<String> },
+    /// `Messages`, from that UID on and without structure or content, even of a closed folder.
+    Inventory { folder: FolderId, from: Uid },
+    /// `Recipient`. Of an account with no quota and no active script, it reads nothing of the mailbox.
+    Recipient,
+    /// `StandIns`, for the folders of that timeline.
+    StandIns { timeline: candor_store::Epoch },
+    /// `Scripts`.
+    Scripts,
+    /// `Script`.
+    Script { name: String },
+    /// As that query, even of a closed folder, or of a long change that a quarantine has stopped half way.
+    Salvage(Salvaging),
+    /// `Account`, with the incarnation of the timeline in which it was created.
+    FirstIncarnation,
+    /// `DueRedirects`: the database's next few that are due by then, in order. None means the end.
+    DueRedirects {
+        unix_seconds: u64,
+        after: Option<DueRedirect>,
+    },
+    /// `Redirects`: those in the account's outbox, or only this one.
+    Outbox { only: Option<SendingId> },
+    /// Like `Content`, of a message in the outbox.
+    OutboxContent { id: SendingId, offset: u64 },
+    /// `Namespace`. It reads nothing of the mailbox.
+    Namespace,
+    /// `Hidden`: the next few, in the order of their ids. None means the end.
+    Hidden { after: Option<HiddenId> },
+    /// `Content`, as for a message in a folder.
+    HiddenContent { id: HiddenId, offset: u64 },
+    /// `Level`: the database's format level.
+    Level,
+    /// `Slots`.
+    Slots,
+    /// `Exported`.
+    Export(Export),
+    /// `Summaries`: those of that kind which cover any of `uids`.
+    Summaries {
+        folder: FolderId,
+        kind: Bytes,
+        uids: UidSet,
+        part: SummaryPart,
+    },
+    /// `Matching`: those of the first of `uids` that exist and pass the test.
+    Matching {
+        folder: FolderId,
+        uids: UidSet,
+        test: FlagTest,
+    },
+    /// `Converting`: whether the database's mailboxes are being converted to its level.
+    Converting,
+    /// `LastLogin`. From level 4 on.
+    LastLogin,
+    /// `Seen`: whether a [`Change::NoteSeen`] still holds at that time. From level 4 on.
+    Seen { id: SendingId, unix_seconds: u64 },
+    /// `Uidls`. An empty part is the end. From level 4 on.
+    Uidls { part: u32 },
+    /// `Names`: only those that are subscribed. Or else `ManyNames`. From level 4 on.
+    Subscribed,
+    /// `SaveDates`, of the first of `uids` that exist. From level 4 on.
+    SaveDates { folder: FolderId, uids: UidSet },
+}

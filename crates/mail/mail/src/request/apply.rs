@@ -1,0 +1,208 @@
+//! Makes each change, once its receipt has shown that it is new.
+
+use candor_store::WritePages;
+
+use super::{add_each, store_each};
+use crate::account::mailbox::Mailbox;
+use crate::account::{accounts, directory, doubt, former, stamping};
+use crate::folder::conversion;
+use crate::job::{Result, Stride, Time};
+use crate::message::uploads;
+use crate::quarantine::giving_up;
+use crate::schema::{Advance, Batch, Edit, Plan, Task, level};
+use crate::{Answer, Call, Change, handover, long_change, outbox, transfer};
+
+pub(super) fn apply(
+    pages: &mut dyn WritePages,
+    call: &Call,
+    change: &Change,
+    now: Time,
+    stride: Stride,
+    is_quarantined: bool,
+) -> Result<Option<Answer>> {
+    let listing = directory::check_incarnation(pages, &call.request, now.timeline)?;
+    let address = &call.request.account;
+    // A transfer brings its source's numbers. What a restore puts back gets new ones.
+    let heeds_skips = match change {
+        Change::Transfer { step, .. } => {
+            matches!(step, crate::Step::PutBack { .. } | crate::Step::Unhide(_))
+        }
+        _ => true,
+    };
+    let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
+    // It serves one opening. An account's first change gives it a tree, and so another listing.
+    let fresh_listing = std::cell::Cell::new(listing.as_ref());
+    let open = |pages: &mut dyn WritePages| {
+        Mailbox::open_for(pages, address, fresh_listing.take(), change).map(|mut mailbox| {
+            mailbox.saving_unix_seconds = saving_unix_seconds;
+            mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
+            mailbox
+        })
+    };
+    let begin = |pages: &mut dyn WritePages, mailbox, task| {
+        crate::summaries::forget_before(pages, address, &task)?;
+        long_change::begin(pages, mailbox, call.id, task, stride)
+    };
+    match change {
+        Change::CreateAccounts(new) => {
+            let created = accounts::create(pages, new, now)?;
+            return Ok(Some(Answer::Created(created)));
+        }
+        &Change::RaiseLevel { to } => {
+            stamping::begin(pages, to)?;
+            conversion::begin(pages, to)?;
+            level::raise(pages, to)?;
+        }
+        Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,
+        Change::ConfirmAccounts => doubt::confirm(pages, now)?,
+        Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
+        Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
+        Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
+        Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
+        Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
+        Change::DeleteAccount => accounts::delete(pages, address, now, is_quarantined)?,
+        Change::ReviveAccount { was, locked } => {
+            let revival = former::revive(pages, address, (*was, locked), now)?;
+            return Ok(Some(Answer::Revival(revival)));
+        }
+        Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
+        Change::DeleteFolder { name } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_removal(pages, name)?;
+            return begin(pages, mailbox, task);
+        }
+        Change::RenameFolder { from, to } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_renaming(pages, from, to)?;
+            return begin(pages, mailbox, task);
+        }
+        Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
+        Change::NoteLogin { unix_day } => open(pages)?.note_login(pages, *unix_day)?,
+        Change::NoteStandIn { gone, name } => open(pages)?.note_stand_in(pages, *gone, name)?,
+        Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
+        Change::Upload {
+            upload,
+            offset,
+            piece,
+            mail_bytes,
+        } => uploads::add_piece(pages, address, *upload, *offset, piece, *mail_bytes, now)?,
+        Change::RenewUpload { upload } => uploads::renew(pages, address, *upload, now)?,
+        Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
+        Change::Append { folder, message } => {
+            return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::File {
+            filings,
+            redirects,
+            message,
+        } => {
+            let filed = open(pages)?.file(pages, filings, redirects, message, now.timeline);
+            return filed.map(Some);
+        }
+        Change::EditOutbox { id, step } => {
+            let mailbox = directory::find(pages, address)?.map(|_| open(pages));
+            outbox::edit(pages, address, mailbox.transpose()?, *id, step)?
+        }
+        &Change::GiveUpRedirect { id } => open(pages)?.unqueue(pages, id)?,
+        Change::EditScripts(edit) => {
+            return open(pages)?.edit_scripts(pages, address, edit).map(Some);
+        }
+        &Change::NoteSeen {
+            id,
+            unix_seconds,
+            kept_seconds,
+        } => open(pages)?.note_seen(pages, id, unix_seconds, kept_seconds)?,
+        Change::KeepUidls { part, uidls } => open(pages)?.keep_uidls(pages, *part, uidls)?,
+        &Change::NoteSending { id, step } => {
+            return open(pages)?.note_sending(pages, id, step).map(Some);
+        }
+        Change::AppendBatch { folder, batch } => {
+            let mut mailbox = open(pages)?;
+            let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            long_change::put_off(
+                pages,
+                mailbox,
+                call.id,
+                Task::Append(batch),
+                Advance::admitted(bytes),
+            )?;
+            return Ok(None);
+        }
+        Change::Store {
+            folder,
+            uids,
+            edit,
+            flags,
+            unchanged_since,
+        } => {
+            let mailbox = open(pages)?;
+            let edit = Edit::new(*edit, flags)?;
+            let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::AppendEach { folder, messages } => {
+            return add_each::append(pages, &open, folder, messages).map(Some);
+        }
+        Change::CopyEach {
+            folder,
+            sets,
+            to,
+            remove,
+        } => {
+            return add_each::copy(pages, &open, (*folder, sets), to, *remove, stride).map(Some);
+        }
+        Change::StoreEach { folder, changes } => {
+            let mailbox = open(pages)?;
+            return store_each::apply(pages, mailbox, *folder, changes, stride).map(Some);
+        }
+        Change::Copy {
+            folder,
+            uids,
+            to,
+            remove,
+        } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::Expunge { folder, uids } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::GiveUp { folder, uid } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::give_up(pages, &mailbox, folder, *uid)?;
+            // One message takes one step, so `Losses` sees it gone.
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        &Change::GiveUpHidden(id) => {
+            if let Some(tree) = open(pages)?.tree {
+                transfer::hidden::destroy(pages, tree, id)?;
+            }
+        }
+        Change::SetNamespace(namespace) => accounts::set_namespace(pages, address, namespace)?,
+        Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,
+        Change::SaveSummary {
+            folder,
+            filling,
+            kind,
+            summary,
+        } => open(pages)?.save_summary(pages, (*folder, *filling), kind, summary)?,
+        Change::Transfer { transfer, step } => {
+            crate::summaries::discard(pages, address)?;
+            let mut mailbox = open(pages)?.with_closed_folders();
+            let transfer = transfer::Transfer {
+                mailbox: &mut mailbox,
+                address,
+                id: *transfer,
+                now,
+            };
+            return match transfer.take(pages, step)? {
+                transfer::Outcome::Answered(answer) => Ok(Some(*answer)),
+                transfer::Outcome::Begun(task) => begin(pages, mailbox, *task),
+            };
+        }
+    }
+    Ok(Some(Answer::Done))
+}

@@ -1,0 +1,182 @@
+//! Answers each query.
+
+use candor_store::{Epoch, ReadPages};
+
+use super::replies::reply;
+use crate::account::mailbox::Mailbox;
+use crate::account::{accounts, directory, doubt, scripts};
+use crate::folder::marks::Mark;
+use crate::folder::{conversion, marks};
+use crate::job::{Result, Stop};
+use crate::message::fetch;
+use crate::schema::{Header, level};
+use crate::{Answer, Query, Refusal, Reply, Request, SlotReport, UidSet, handover, outbox};
+
+pub(crate) fn query(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    query: &Query,
+    timeline: Epoch,
+    skips: u64,
+    is_quarantined: bool,
+) -> Result<Reply> {
+    directory::check_timeline(pages, request, timeline)?;
+    let listing = directory::check_incarnation(pages, request, timeline)?;
+    let address = &request.account;
+    let mut opened = None;
+    let salvaging = match query {
+        Query::Salvage(it) => Some(it.clone().plain()),
+        _ => None,
+    };
+    let mut open = |pages: &mut dyn ReadPages| match salvaging {
+        Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined),
+        None => Mailbox::open_beside(pages, address, listing.as_ref())
+            .inspect(|&mailbox| opened = Some(mailbox)),
+    };
+    let answer = match salvaging.as_ref().unwrap_or(query) {
+        Query::Salvage(_) => unreachable!("it has been unwrapped"),
+        Query::Account => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(timeline);
+            Answer::Account(listing.account, incarnation)
+        }
+        Query::FirstIncarnation => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.first_incarnation();
+            Answer::Account(listing.account, incarnation)
+        }
+        Query::Access => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(timeline);
+            Answer::Access(listing.account, listing.access, incarnation)
+        }
+        Query::Namespace => Answer::Namespace(directory::require(pages, address)?.namespace),
+        &Query::Hidden { after } => Answer::Hidden(open(pages)?.list_hidden(pages, after)?),
+        &Query::HiddenContent { id, offset } => {
+            Answer::Content(open(pages)?.hidden_content(pages, id, offset)?)
+        }
+        Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
+        Query::Recipient => {
+            let recipient = scripts::recipient(pages, address);
+            doubt::unless_in_doubt(pages, timeline, recipient)?
+        }
+        Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
+            true => Answer::Done,
+            false => return Err(Refusal::AccountsInDoubt.into()),
+        },
+        &Query::StandIns { timeline } => Answer::StandIns(open(pages)?.stand_ins(pages, timeline)?),
+        &Query::Seen { id, unix_seconds } => {
+            Answer::Seen(open(pages)?.has_seen(pages, id, unix_seconds)?)
+        }
+        &Query::Uidls { part } => Answer::Uidls(open(pages)?.uidls(pages, part)?),
+        Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
+        Query::Script { name } => {
+            let source = open(pages)?.script(pages, name)?;
+            Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
+        }
+        Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::DueRedirects {
+            unix_seconds,
+            after,
+        } => Answer::DueRedirects(outbox::schedule::list(
+            pages,
+            *unix_seconds,
+            after.as_ref(),
+        )?),
+        &Query::Outbox { only } => Answer::Redirects(open(pages)?.outbox(pages, only, timeline)?),
+        &Query::OutboxContent { id, offset } => {
+            Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
+        }
+        Query::Quarantined => Answer::Quarantined(is_quarantined),
+        Query::Slots => {
+            Answer::Slots(SlotReport::new(handover::table::read(pages)?, timeline, skips).into())
+        }
+        Query::Export(_) => return Err(Stop::invalid("only a running database exports")),
+        Query::Level => Answer::Level(level::of(pages)?),
+        Query::Converting => Answer::Converting(conversion::under_way(pages)?.is_some()),
+        Query::Nothing => open(pages).map(|_| Answer::Done)?,
+        Query::LastLogin => open(pages)?.last_login(),
+        Query::Usage => {
+            let Header {
+                messages, bytes, ..
+            } = Mailbox::open_with(pages, address, listing.as_ref())?.header;
+            Answer::Usage { messages, bytes }
+        }
+        &Query::Names {
+            with_subscriptions,
+            even_if_many,
+        } => match open(pages)? {
+            mailbox if !even_if_many && mailbox.has_many_names() => Answer::ManyNames,
+            mailbox => Answer::Names(mailbox.list_names(pages, with_subscriptions)?),
+        },
+        Query::Subscribed => open(pages)?.list_subscribed(pages)?,
+        Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
+        Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
+        Query::Open { name } | Query::Select { name } => {
+            Answer::Opened(open(pages)?.open_folder(pages, name, skips)?)
+        }
+        &Query::Expunges { folder, after } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, folder)?;
+            Answer::Expunges(mailbox.recorded_expunges(pages, &folder, after)?)
+        }
+        Query::Origins { names } => Answer::Origins(
+            open(pages)?
+                .with_closed_folders()
+                .origins(pages, names, skips)?,
+        ),
+        &Query::Inventory { folder, from } => {
+            let (mailbox, mut uids) = (open(pages)?.with_closed_folders(), UidSet::new());
+            uids.insert_range(from.0..mailbox.folder(pages, folder)?.uid_next.0);
+            mailbox.messages(pages, folder, &uids, fetch::Wanted::default())?
+        }
+        Query::Summaries {
+            folder,
+            kind,
+            uids,
+            part,
+        } => {
+            let mut summaries = open(pages)?.summaries(pages, *folder, kind, uids, part)?;
+            summaries.filling.take_if(|_| is_quarantined);
+            Answer::Summaries(summaries)
+        }
+        Query::Matching { folder, uids, test } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, *folder)?;
+            let (uids, next) = mailbox.matching(pages, &folder, uids, &|flags, modseq| {
+                test.holds(flags, modseq)
+            })?;
+            Answer::Matching { uids, next }
+        }
+        Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
+        Query::Marked { folder } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, *folder)?;
+            Answer::Marked {
+                unseen: mailbox.marked(pages, &folder, Mark::Unseen, marks::ALL)?,
+                deleted: mailbox.marked(pages, &folder, Mark::Deleted, marks::ALL)?,
+            }
+        }
+        &Query::Messages {
+            folder,
+            ref uids,
+            changed_since,
+            with_structure,
+            content_bytes,
+        } => {
+            let wanted = fetch::Wanted {
+                changed_since,
+                with_structure,
+                content_bytes,
+            };
+            open(pages)?.messages(pages, folder, uids, wanted)?
+        }
+        &Query::Content {
+            folder,
+            uid,
+            offset,
+            length,
+        } => Answer::Content(open(pages)?.content(pages, folder, uid, offset, length)?),
+    };
+    reply(pages, request, opened, timeline, answer)
+}
