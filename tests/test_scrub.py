@@ -13,7 +13,8 @@ def noise(length):
 
 class ColdPages(LyingCase):
     def test_scrubber_alone_finds_cold_damage_on_each_copy(self):
-        lost = [(self.write_mail(id), self.roles(id)[id]) for id in sorted(self.load.users)]
+        cold = [self.write_cold_mail(id) for id in sorted(self.load.users)]
+        lost = [(writes, self.roles(writes.database)[writes.database]) for writes in cold]
         for writes, node in lost:
             writes.lose_on(node)
         self.run_load(3)

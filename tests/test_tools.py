@@ -67,7 +67,7 @@ class Commands(LyingCase):
         return result.stdout
 
     def test_verify_repairs_what_fault_did_to_one_node(self):
-        writes = self.write_mail(1).of_a_body()
+        writes = self.write_cold_mail(1).of_a_body()
         [page] = writes.new
         victim = self.roles(1)[1]
         place = ("--database", 1, "--file", "pages", "--offset", page * PAGE_BYTES + 5000)

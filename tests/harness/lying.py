@@ -42,8 +42,11 @@ class Writes:
         return self.only(self.index)
 
     def lose_on(self, *nodes):
+        """On all at once, and with no page in memory: a read-back in between would repair from what is left."""
         for node in nodes:
-            Pages(node, self.database).put(self.old)
+            node.fault("drop-page-cache")
+        in_parallel(lambda node: Pages(node, self.database).put(self.old), nodes)
+        for node in nodes:
             node.fault("drop-page-cache")
 
     def wrong_on(self, node):
@@ -107,6 +110,12 @@ class LyingCase(FaultCase):
         writes = Writes(user, database, as_in(before, new), new, set(index))
         for node in self.cluster.nodes:
             self.await_repair(writes, node)
+        return writes
+
+    def write_cold_mail(self, database):
+        """Each copy reads a new page back before its log is recycled. For these pages that is over."""
+        writes = self.write_mail(database)
+        self.wrap_log(database)
         return writes
 
     def wrap_log(self, database):
