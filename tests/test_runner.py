@@ -31,6 +31,12 @@ class Case(FaultCase):
 
         self.strike(node, node.kill)
 """
+MODULE_WITH_A_LONG_DIFF = """import unittest
+class Case(unittest.TestCase):
+    maxDiff = None
+    def test_it(self):
+        self.assertEqual([], list(range(99)))
+"""
 
 
 def job(name, kind, seconds=10, cores=0.5, mb_per_second=0, **options):
@@ -146,8 +152,19 @@ class Running(unittest.TestCase):
         build = self.shell("build", "echo the reason >&2; false", Kind.STEP)
         code, lines = self.run_jobs(build, self.shell("a", "touch ran", needs=["build"]), self.shell("b", "true"))
         self.assertEqual((code, lines[-1]), (1, "1 passed, 2 failed"))
-        self.assertEqual(Path(lines[-3].removeprefix("FAIL build: "), "test.log").read_text(), "the reason\n")
+        self.assertEqual(Path(lines[-4].removeprefix("FAIL build: "), "test.log").read_text(), "the reason\n")
+        self.assertEqual(lines[-3].strip(), "the reason")
         self.assertFalse((self.folder / "ran").exists())
+
+    def test_the_last_lines_have_the_assertion_however_long_its_message(self):
+        (self.folder / "lists.py").write_text(MODULE_WITH_A_LONG_DIFF)
+        panic = "echo \"thread 'it' panicked at a.rs:7:\"; echo not equal; seq 99; false"
+        for script, words in (
+            (f"{sys.executable} -m unittest lists", r"(?s)line 5, in test_it.*assertEqual.*Lists differ"),
+            (panic, r"a.rs:7:\s+not equal"),
+        ):
+            _, lines = self.run_jobs(self.shell("failing", script))
+            self.assertRegex("\n".join(lines[-13:]), words)
 
     def test_a_binary_that_crashes_or_is_missing_fails(self):
         crash = self.shell("crash", "echo 'test result: ok. 2 passed; 0 failed;'; kill -KILL $$", Kind.CPU)

@@ -1,5 +1,6 @@
 """What the runner prints."""
 
+import re
 from collections.abc import Callable, Sequence
 
 from .execute import ERRORS, OUTPUT, read_log
@@ -10,6 +11,11 @@ LINE_CHARACTERS = 400
 TOP_JOBS = 8
 # A shorter run needs no tuning.
 LEAST_JOBS_TO_RANK = 40
+CAUSE_LINES = 12
+# The frames of a Python traceback, and its message.
+TRACEBACK = re.compile(r"^Traceback .*\n((?: .*\n)+)((?:(?!={70}|-{70}|Traceback ).*\n)+)", re.MULTILINE)
+# What Rust's test harness prints for a failed test, from the panic on.
+PANIC = re.compile(r"^thread .* panicked at .*\n(?:.+\n)*", re.MULTILINE)
 
 
 def outcome(result: Result) -> str:
@@ -60,9 +66,28 @@ def where_the_time_went(results: Sequence[Result]) -> str:
     return "\n".join(lines)
 
 
+def telling_lines(text: str) -> list[str]:
+    """Python underlines the code that it quotes."""
+    return [line[:LINE_CHARACTERS] for line in text.splitlines() if line.strip(" ^~")]
+
+
+def cause(result: Result) -> list[str]:
+    """Where the job first failed, and how its message begins. A long message ends in a piece of a diff."""
+    logged = read_log(result.folder, OUTPUT) + read_log(result.folder, ERRORS)
+    if traceback := TRACEBACK.search(logged.partition("=" * 70)[2] or logged):
+        message = telling_lines(traceback[2])[: CAUSE_LINES // 3]
+        return (telling_lines(traceback[1]) + message)[-CAUSE_LINES:]
+    if panic := PANIC.search(logged):
+        return telling_lines(panic[0])[:CAUSE_LINES]
+    return telling_lines(logged)[-CAUSE_LINES:]
+
+
 def verdict(results: Sequence[Result], unfinished: int) -> str:
     """A step counts only if it fails, and so does each job that did not get to its end."""
-    lines = [f"FAIL {result.job.name}: {result.folder}" for result in results if not result.passed]
+    lines = []
+    for result in results:
+        if not result.passed:
+            lines += [f"FAIL {result.job.name}: {result.folder}", *(f"       {line}" for line in cause(result))]
     if unfinished:
         lines.append(f"FAIL {unfinished} jobs did not run, or were interrupted")
     passed = sum(result.tests_passed for result in results)
