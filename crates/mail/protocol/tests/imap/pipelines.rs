@@ -102,19 +102,26 @@ proptest! {
 async fn a_run_takes_few_calls() {
     let (world, mut client) = World::with_messages(200).await;
     client.run("CREATE Other").await;
-    for (command, calls) in [
-        ("STATUS INBOX (MESSAGES UNSEEN)", 1),
-        ("UID FETCH # BODY.PEEK[]", 2),
-        (r"UID STORE # +FLAGS.SILENT \Seen", 4),
-        ("STORE # +FLAGS keyword", 4),
-        ("STORE # +FLAGS keyword", 8),
-        ("UID COPY # Other", 7),
-        ("UID MOVE # Other", 7),
-        ("APPEND INBOX {2+}\r\nhi", 7),
+    let copied = format!("[COPYUID {} # @] ", client.uid_validity("Other").await);
+    let appended = format!("[APPENDUID {} @] ", client.uid_validity("INBOX").await);
+    // In a code, `@` is the new UID.
+    for (command, calls, code, uids_before) in [
+        ("STATUS INBOX (MESSAGES UNSEEN)", 1, "", 0),
+        ("UID FETCH # BODY.PEEK[]", 2, "", 0),
+        (r"UID STORE # +FLAGS.SILENT \Seen", 4, "", 0),
+        ("STORE # +FLAGS keyword", 4, "", 0),
+        ("STORE # +FLAGS keyword", 8, "", 0),
+        ("UID COPY # Other", 7, &copied, 0),
+        ("UID MOVE # Other", 7, "", 0),
+        ("APPEND INBOX {2+}\r\nhi", 7, &appended, 200),
     ] {
         world.take_calls();
         let answers = pipelined(&mut client, &numbered(200, command)).await;
-        assert!(answers.iter().all(|it| it.ends_with(" Done\r\n")));
+        for (place, code) in numbered(200, code).iter().enumerate() {
+            let code = code.replace('@', &(uids_before + place + 1).to_string());
+            let last_line = answers[place].lines().last().unwrap();
+            assert_eq!(last_line, format!("a OK {code}Done"), "{command}");
+        }
         assert_eq!(world.take_calls().len(), calls, "{command}");
     }
 }
