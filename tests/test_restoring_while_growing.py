@@ -11,13 +11,20 @@ from test_growth import Growing
 
 class Restores(Growing):
     def test_a_restore_has_the_accounts_that_move_while_it_runs(self):
+        self.grow_between_plan_and_restore()
+
+    def test_so_has_one_to_a_time_that_the_archive_had_not_reached(self):
+        fleet = self.grow_between_plan_and_restore("--at", "2100-01-01T00:00:00Z", "--accept-data-loss")
+        self.assertIn("complete only up to", "".join(node.log.read_text() for node in fleet.nodes))
+
+    def grow_between_plan_and_restore(self, *options):
         self.start(databases=1, users=8)
         self.deliver(self.users())
         self.flush()
         saved = self.all_mail()
         bucket = MeteredBucket(self.archive.path)
         self.addCleanup(bucket.shutdown)
-        fleet = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key)
+        fleet = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key, *options)
         self.addCleanup(fleet.destroy)
 
         self.succeed("database grow", "--to", 2)
@@ -29,6 +36,7 @@ class Restores(Growing):
         fleet.wait_healthy()
         self.assert_each_account_once(fleet)
         self.assertEqual(self.all_mail(fleet), saved)
+        return fleet
 
     def validities(self):
         return {user: int(it["UIDVALIDITY"]) for user, it in self.statuses().items()}

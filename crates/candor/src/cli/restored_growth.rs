@@ -29,6 +29,7 @@ pub async fn plan(
     at: UnixMs,
     accepts_loss: bool,
 ) -> anyhow::Result<RestoredGrowth> {
+    history.await_completeness(at).await?;
     history.pin_timeline_floor().await?;
     let Tables {
         count,
@@ -91,10 +92,7 @@ impl Tables {
         at: UnixMs,
         accepts_loss: bool,
     ) -> anyhow::Result<Self> {
-        let pin = async |databases| match at {
-            UnixMs::LATEST => history.pin_ends(databases).await,
-            _ => Ok(Vec::new()),
-        };
+        let pin = async |databases| history.pin_ends(databases, at).await;
         let mut unread = Vec::from_iter((0..layout.databases).map(DatabaseId));
         pin(unread.clone()).await?;
         // Counted after that, since a database is in the archive before it is given a slot.

@@ -1,17 +1,22 @@
 //! What all databases of one restore must agree on, however long it takes and whoever reads them.
 //!
 //! The archived cluster may be running, and moving accounts. "The latest" of a source that is read
-//! late could then lack accounts that have yet to arrive in a target that was read early.
+//! late could then lack accounts that have yet to arrive in a target that was read early. So could a
+//! time up to which the archive is not complete yet.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Position};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::point::USUAL_LAG;
 use crate::timeline::REQUESTS_IN_FLIGHT;
-use crate::{History, Result};
+use crate::{CompletenessMark, History, Result, UnixMs};
+
+const MARKS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,7 +28,7 @@ pub struct RestoreBounds {
 }
 
 /// Where a database's archive ended at one moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct End {
     pub timeline: Epoch,
@@ -52,35 +57,64 @@ impl History {
         self.0.bounds.lock().ends.get(&database).copied()
     }
 
-    /// What these databases have archived by now is "the latest" from now on. Returns those for
-    /// which that is a change.
-    pub async fn pin_ends(&self, databases: Vec<DatabaseId>) -> Result<Vec<DatabaseId>> {
-        // They tell of log that the archive lacks now, and that may be put back in time.
-        let marks = self.marks_where(|_| true).await?.unwrap_or_default();
-        let mut marked = BTreeMap::<_, Option<End>>::new();
-        for mark in marks {
-            let (timeline, log, tail) = (mark.timeline, mark.end.position, None);
-            let end = marked.entry(mark.database).or_default();
-            *end = Some(End {
-                timeline,
-                log,
-                tail,
-            })
-            .max(*end);
+    /// Gives a running cluster its usual time to archive all that it saved by `at`.
+    pub async fn await_completeness(&self, at: UnixMs) -> Result<()> {
+        let is_near = |now: UnixMs| now.since(at).max(at.since(now)) < USUAL_LAG;
+        while is_near(UnixMs::now()) && self.last_marks().await?.values().any(|it| it.until <= at) {
+            tokio::time::sleep(MARKS_POLL_INTERVAL).await;
         }
-        let list = async |id| Result::Ok((id, self.listed_end(id).await?));
+        Ok(())
+    }
+
+    /// Nothing that these databases archive from now on changes what they had at `at`. Returns
+    /// those whose bound has changed.
+    pub async fn pin_ends(
+        &self,
+        databases: Vec<DatabaseId>,
+        at: UnixMs,
+    ) -> Result<Vec<DatabaseId>> {
+        // They tell of log that the archive lacks now, and that may be put back in time.
+        let marks = self.last_marks().await?;
+        let find = async |id| Result::Ok((id, self.end_for(id, marks.get(&id), at).await?));
         let mut ends = stream::iter(databases)
-            .map(list)
+            .map(find)
             .buffered(REQUESTS_IN_FLIGHT);
         let mut changed = Vec::new();
-        while let Some((id, listed)) = ends.try_next().await? {
-            if let Some(end) = listed.max(marked.remove(&id).flatten())
-                && self.0.bounds.lock().ends.insert(id, end) != Some(end)
-            {
-                changed.push(id);
-            }
+        while let Some((id, end)) = ends.try_next().await? {
+            let pinned = &mut self.0.bounds.lock().ends;
+            let before = match end {
+                Some(end) => pinned.insert(id, end),
+                None => pinned.remove(&id),
+            };
+            changed.extend((before != end).then_some(id));
         }
         Ok(changed)
+    }
+
+    async fn last_marks(&self) -> Result<BTreeMap<DatabaseId, CompletenessMark>> {
+        let mut marks = self.marks_where(|_| true).await?.unwrap_or_default();
+        marks.sort_by_key(|it| (it.timeline, it.end.position, it.until));
+        Ok(marks.into_iter().map(|it| (it.database, it)).collect())
+    }
+
+    /// A database that has archived all up to `at` needs none.
+    async fn end_for(
+        &self,
+        database: DatabaseId,
+        mark: Option<&CompletenessMark>,
+        at: UnixMs,
+    ) -> Result<Option<End>> {
+        if mark.is_some_and(|it| it.until > at) {
+            return Ok(None);
+        }
+        let marked = mark.map(|it| End {
+            timeline: it.timeline,
+            log: it.end.position,
+            tail: None,
+        });
+        // An added one that has archived nothing yet stays empty.
+        let empty = (database.0 >= self.description().databases).then(End::default);
+        Ok(self.listed_end(database).await?.max(marked).max(empty))
     }
 
     async fn listed_end(&self, database: DatabaseId) -> Result<Option<End>> {

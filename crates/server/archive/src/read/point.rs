@@ -18,7 +18,7 @@ use crate::{ArchiveError, CompletenessMark, Damaged, Flaw, History, Obstacle, Re
 
 const SEGMENTS_IN_FLIGHT: usize = 8;
 /// A working archive is behind by less than this, so a time that is no further beyond it is restored.
-const USUAL_LAG: Duration = Duration::from_secs(10);
+pub(super) const USUAL_LAG: Duration = Duration::from_secs(10);
 pub(super) const ENDLESS: Position = Position(u64::MAX);
 
 pub(super) struct Point {
@@ -71,6 +71,8 @@ impl Held {
 enum Stop {
     AtTime,
     AtEnd,
+    /// With the time of the first record that is left out.
+    AtPinnedEnd(UnixMs),
     AtSequel,
     /// Another segment may hold the same log.
     Unreadable(SegmentName, Damaged),
@@ -233,6 +235,8 @@ impl Point {
                 .await?
             {
                 Stop::AtTime => break None,
+                Stop::AtPinnedEnd(_) if self.at == UnixMs::LATEST => break None,
+                Stop::AtPinnedEnd(next) => break self.end_early(next, &mut reached),
                 Stop::AtSequel => {
                     log = &log.sequel.as_ref().expect("it has been reached").1;
                     (listed, unreadable) = (sequels.next().unwrap_or_default(), Vec::new());
@@ -279,9 +283,12 @@ impl Point {
     /// The log has ended before the time that was asked for. Was nothing saved, or nothing uploaded?
     fn shortfall(&self, log: &Timeline, reached: &mut Reached) -> Option<Obstacle> {
         self.marks.as_ref()?;
-        let until = self
-            .mark(log)
-            .map_or(reached.time, |it| it.until.max(reached.time));
+        self.end_early(self.mark(log).map_or(reached.time, |it| it.until), reached)
+    }
+
+    /// The replay has all that was saved before `until`, and perhaps not all that was asked for.
+    fn end_early(&self, until: UnixMs, reached: &mut Reached) -> Option<Obstacle> {
+        let until = until.max(reached.time);
         reached.complete_until = Some(until);
         (self.at != UnixMs::LATEST && self.at.since(until) > USUAL_LAG)
             .then_some(Obstacle::Incomplete(until))
@@ -323,9 +330,6 @@ impl Point {
             };
             let from = reached.point.position;
             for record in segment.records.iter().filter(|it| it.position() >= from) {
-                if record.position() >= last_position(self.pinned_end, log) {
-                    return Ok(Stop::AtTime);
-                }
                 let time = segment.time_of(record, name).unwrap_or_default();
                 if time > self.at && record.position() >= self.set.through {
                     let later = chain.segments.partition_point(|it| it.end <= name.end);
@@ -340,6 +344,9 @@ impl Point {
                         true => Stop::Blocked(Obstacle::Clock(stated, time)),
                         false => Stop::AtTime,
                     });
+                }
+                if record.position() >= last_position(self.pinned_end, log) {
+                    return Ok(Stop::AtPinnedEnd(time));
                 }
                 if record.end().position > joint {
                     return Ok(Stop::Blocked(Obstacle::Forced));
