@@ -16,7 +16,7 @@ use crate::folder::conversion;
 use crate::job::{Result, Stop, Stride, Time, meter};
 use crate::message::uploads;
 use crate::quarantine::ledger;
-use crate::schema::{Receipt, level};
+use crate::schema::{BUSY_RECEIPTS_LEVEL, Receipt, level};
 use crate::{Address, Call, Change, Refusal, Reply, long_change, outbox, transfer};
 use apply::apply;
 pub(crate) use query::query;
@@ -105,6 +105,9 @@ pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> 
 pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
     match receipts::find(pages, call.id)? {
         Some(_) => Ok(()),
+        None if *refusal == Refusal::Busy && !level::allows(pages, BUSY_RECEIPTS_LEVEL)? => {
+            Err(Refusal::Unavailable.into())
+        }
         None => receipts::leave(pages, call.id, &Receipt::of_refusal(refusal.clone())?),
     }
 }
