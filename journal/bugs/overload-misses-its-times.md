@@ -33,7 +33,7 @@ in the window. Now greedy operations take no room from modest ones (`a_flood_tha
 **Cost.** More of a flood is told to try again: 204 of the senders' deliveries, against none.
 
 **Left.** Keywords still add over 10 ms in most runs, and listing in one of four. They have too few sessions to crowd a node, so only the active's shares hold them. Below 1.5 times capacity, disks that work in fits still put the verdict off.
-Sessions of the account that stores keywords were sometimes closed, for [another reason](looking-ahead-hung-a-node.md).
+Sessions of the account that stores keywords were sometimes closed, for [two](looking-ahead-hung-a-node.md) [other](a-crowd-took-the-same-steps.md) reasons.
 [Very slow disks](slow-disks-ended-sessions.md) were a fault of their own.
 
 **Tests.** `a_greedy_account_keeps_its_neighbours_within_25_ms` and `those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits`.
