@@ -124,6 +124,8 @@ impl Account {
                 folder: folder(),
                 uids: None,
             }),
+            Deed::Retain(step) => Operation::Change(step.change(place)),
+            Deed::Kept => Operation::Query(Query::Hidden { after: None }),
             Deed::Open => Operation::Query(match self.history.len() % 2 {
                 0 => Query::Select { name: place.name() },
                 _ => Query::Open { name: place.name() },
@@ -172,6 +174,9 @@ impl Account {
             (_, Err(Refusal::FolderExists)) => Told::FolderExists,
             (_, Err(Refusal::NoSuchMessage)) => Told::Content(None),
             (_, Ok(Answer::Done | Answer::Expunged(_) | Answer::FolderDeleted(_))) => Told::Done,
+            (_, Ok(Answer::Hidden(kept))) => {
+                Told::Kept(kept.iter().map(|it| it.id.uid().0).collect())
+            }
             (_, Ok(Answer::Names(names))) => {
                 Told::Names(names.iter().map(|it| Place::named(&it.name)).collect())
             }

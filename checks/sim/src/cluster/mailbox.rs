@@ -6,6 +6,7 @@ use candor_mail::{FlagEdit, Flags, FolderId, SKIPPED_UIDS, UidValidity};
 
 use super::mail::{Mail, Marks};
 use super::place::Place;
+use super::retention::Retaining;
 
 #[derive(Clone, Debug)]
 pub(super) enum Deed {
@@ -36,6 +37,9 @@ pub(super) enum Deed {
         remove: bool,
     },
     Expunge,
+    Retain(Retaining),
+    /// Asks what a legal hold has kept.
+    Kept,
     Open,
     /// The messages from one UID on. A full reply says where it stopped.
     List {
@@ -54,7 +58,7 @@ impl Deed {
     pub fn is_change(&self) -> bool {
         !matches!(
             self,
-            Self::Names | Self::Open | Self::List { .. } | Self::Read { .. }
+            Self::Names | Self::Kept | Self::Open | Self::List { .. } | Self::Read { .. }
         )
     }
 
@@ -62,7 +66,12 @@ impl Deed {
         use Deed::*;
         matches!(
             self,
-            Delete | Rename { .. } | Store { .. } | Copy { remove: true, .. } | Expunge
+            Delete
+                | Rename { .. }
+                | Store { .. }
+                | Copy { remove: true, .. }
+                | Expunge
+                | Retain(Retaining::Expire)
         )
     }
 
@@ -92,6 +101,7 @@ pub(super) enum Told {
     },
     Listed(Vec<(u32, Mail, Marks)>),
     Content(Option<Mail>),
+    Kept(Vec<u32>),
 }
 
 /// What an answer tells of the folder in that place.
@@ -111,6 +121,7 @@ struct Folder {
     may_differ_from_id: bool,
     may_have_risen: bool,
     last_uid: u32,
+    last_noted_uid: u32,
     messages: BTreeMap<u32, (Mail, Marks)>,
 }
 
@@ -130,6 +141,8 @@ pub(super) struct Mailbox {
     ids: BTreeSet<u32>,
     /// The places that folders have left, each with the highest UIDVALIDITY that is known of those.
     vacated: BTreeMap<Place, Option<u32>>,
+    /// The UIDs that have expired. The scripts do that only under a hold, and expunge nothing else there.
+    kept: Vec<u32>,
 }
 
 impl Mailbox {
@@ -139,6 +152,7 @@ impl Mailbox {
             validities: BTreeSet::new(),
             ids: BTreeSet::new(),
             vacated: BTreeMap::new(),
+            kept: Vec::new(),
         }
     }
 
@@ -194,6 +208,7 @@ impl Mailbox {
             Deed::Delete => return self.delete(place),
             Deed::Rename { to } => return self.rename(place, to),
             Deed::Names => return Told::Names(self.folders.keys().copied().collect()),
+            Deed::Kept => return Told::Kept(self.kept.clone()),
             _ => {}
         }
         let found = self.folders.iter_mut().find(|(at, folder)| match selected {
@@ -205,7 +220,7 @@ impl Mailbox {
         };
         let messages = &mut folder.messages;
         match deed {
-            Deed::Create | Deed::Delete | Deed::Rename { .. } | Deed::Names => {
+            Deed::Create | Deed::Delete | Deed::Rename { .. } | Deed::Names | Deed::Kept => {
                 unreachable!("done above")
             }
             &Deed::Append { mail, marks } => Told::Appended(folder.add((mail, marks))),
@@ -233,6 +248,17 @@ impl Mailbox {
                 messages.retain(|_, (_, marks)| marks.0 & Flags::DELETED == 0);
                 Told::Done
             }
+            Deed::Retain(Retaining::NoteArrivals) => {
+                folder.last_noted_uid = folder.last_uid;
+                Told::Done
+            }
+            Deed::Retain(Retaining::Expire) => {
+                let left = messages.split_off(&(folder.last_noted_uid + 1));
+                self.kept
+                    .extend(std::mem::replace(messages, left).into_keys());
+                Told::Done
+            }
+            Deed::Retain(_) => Told::Done,
             Deed::Open => Told::Opened {
                 uids: messages.keys().copied().collect(),
                 uid_next: folder.last_uid + 1,
@@ -334,6 +360,7 @@ impl Told {
     pub fn close_gaps(&mut self) {
         match self {
             Self::Appended(uid) => without_skips([uid]),
+            Self::Kept(uids) => without_skips(uids),
             Self::Copied(pairs) => without_skips(pairs.iter_mut().flat_map(|(a, b)| [a, b])),
             Self::Opened { uids, uid_next } => without_skips(uids.iter_mut().chain([uid_next])),
             Self::Listed(all) => without_skips(all.iter_mut().map(|(uid, ..)| uid)),

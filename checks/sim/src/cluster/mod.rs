@@ -48,6 +48,7 @@ mod read_errors;
 mod repairs;
 mod reshaping;
 mod restored;
+mod retention;
 mod room;
 mod router;
 mod single_faults;

@@ -209,7 +209,7 @@ impl Cluster {
         self.begin(node, client, Some(account), place, deed);
     }
 
-    fn new_mail(&mut self, bytes: u64) -> Mail {
+    pub(super) fn new_mail(&mut self, bytes: u64) -> Mail {
         self.workload.messages += 1;
         Mail {
             number: self.workload.messages | self.hostile_aim().unwrap_or(0) << 32,

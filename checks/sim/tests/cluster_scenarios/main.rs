@@ -29,6 +29,7 @@ mod patrols;
 mod read_errors;
 mod rebuilds_and_restores;
 mod restores;
+mod retention;
 mod seeds;
 mod segment_scrub;
 mod slow_machines;

@@ -22,6 +22,18 @@ const DANGERS: &[Danger] = &[
         effect: "deletes {} and all its mail, for good",
     },
     Danger {
+        command: &["hold", "release"],
+        switch: None,
+        subject: Some("address"),
+        effect: "lets the deleted mail of {} be destroyed",
+    },
+    Danger {
+        command: &["expiry", "set"],
+        switch: None,
+        subject: None,
+        effect: "deletes old mail from the Trash and Junk of every account",
+    },
+    Danger {
         command: &["user", "salvage"],
         switch: Some("accept_data_loss"),
         subject: Some("address"),

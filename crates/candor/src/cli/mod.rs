@@ -10,10 +10,12 @@ mod database;
 mod disk_orders;
 mod doctor;
 mod doubt;
+mod expiry;
 mod fault;
 mod fleet;
 mod grow;
 mod history;
+mod hold;
 mod import;
 mod incidents;
 mod init;
@@ -176,6 +178,20 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Place or release a legal hold, or export the deleted mail that it has kept
+    Hold {
+        #[command(subcommand)]
+        command: hold::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show or set how long mail stays in Trash and Junk
+    Expiry {
+        #[command(subcommand)]
+        command: Option<expiry::Command>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Show what operators did to the cluster, and the failed logins that name no account
     History {
         #[command(flatten)]
@@ -276,6 +292,8 @@ impl Command {
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Hold { command, target } => command.run(&target.client()?).await,
+            Self::Expiry { command, target } => expiry::run(&target.client()?, command).await,
             Self::History { options, target } => options.run(&target.client()?, None).await,
             Self::Token { command, target } => command.run(&target.operators_client(None)?).await,
             Self::Migrate(options) => migrate::run(options).await,

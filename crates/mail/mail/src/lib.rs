@@ -16,6 +16,7 @@ mod offline;
 mod outbox;
 mod quarantine;
 mod request;
+mod retention;
 mod schema;
 mod summaries;
 mod tails;

@@ -33,6 +33,13 @@ impl<S: MailService> Account<S> {
         }
     }
 
+    /// Without what the account's owner has deleted under a legal hold.
+    pub async fn hidden_by_passes(&self) -> Result<Vec<HiddenMessage>> {
+        let mut hidden = self.hidden().await?;
+        hidden.retain(|it| !it.id.is_kept_by_hold());
+        Ok(hidden)
+    }
+
     /// `None` if it is no longer hidden.
     pub async fn hidden_content(&self, message: &HiddenMessage) -> Result<Option<Vec<u8>>> {
         let id = message.id;

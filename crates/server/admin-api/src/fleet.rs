@@ -117,7 +117,7 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     }))
 }
 
-async fn give_order(
+pub(super) async fn give_order(
     admin: &Admin,
     mut change: impl FnMut(&mut Orders) -> Result<(), ApiError>,
 ) -> Result<Orders, ApiError> {

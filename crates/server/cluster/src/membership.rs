@@ -33,6 +33,9 @@ pub struct Membership {
     /// How often the order to grow has changed, and the number of databases while it stands. Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub growth_order: Option<GrowthOrder>,
+    /// Level 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry: Option<ExpiryOrder>,
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
@@ -55,6 +58,14 @@ pub struct NamedToken {
 pub struct GrowthOrder {
     pub changes: u64,
     pub to: Option<u32>,
+}
+
+/// How long mail stays in Trash and Junk. Of two orders, the one after more changes holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExpiryOrder {
+    pub changes: u64,
+    pub trash_seconds: Option<u64>,
+    pub junk_seconds: Option<u64>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -95,6 +106,8 @@ impl Membership {
         self.rebalance_changes = self.rebalance_changes.max(other.rebalance_changes);
         has_later_order |= other.growth_order > self.growth_order;
         self.growth_order = self.growth_order.max(other.growth_order);
+        has_later_order |= other.expiry > self.expiry;
+        self.expiry = self.expiry.max(other.expiry);
         for (&node, &changes) in &other.drain_changes {
             let own = self.drain_changes.entry(node).or_default();
             has_later_order |= changes > *own;
@@ -122,6 +135,7 @@ impl Membership {
             && self.added_databases.is_empty()
             && self.removed.is_empty()
             && self.drain_changes.is_empty()
+            && self.expiry.is_none()
             && self.named_tokens.is_empty()
             && self.rebalance_changes.is_none()
     }

@@ -153,6 +153,7 @@ impl Doors {
                 ("admin", self.admin.connections.clone()),
             ],
         };
+        tokio::spawn(admin::expiry::Sweeper::new(&admin).run());
         let router = admin.into_router();
         let entrance = AdminEntrance {
             tls: tls.admin,

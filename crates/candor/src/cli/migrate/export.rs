@@ -56,11 +56,11 @@ impl Export {
         let both = showing(&progress_bar(), &progress, work).await?;
         let report = Report::new(self.address.to_string(), Ok(both));
         say(&report);
-        let (namespace, hidden) = (account.namespace().await?, account.hidden().await?.len());
+        let (namespace, hidden) = (account.namespace().await?, account.hidden().await?);
         if namespace != Namespace::PLAIN {
             say(format_args!("Dovecot must serve it with {namespace}"));
         }
-        tell_of_hidden(hidden);
+        tell_of_hidden(&hidden);
         if !report.problems.is_empty() {
             bail!(
                 "{} was written, but differs from the account",
@@ -81,7 +81,14 @@ pub(super) fn may_have_uidls(status: &ClusterStatus) -> bool {
     (status.nodes.iter()).any(|it| it.level >= Some(KEPT_UIDLS_LEVEL))
 }
 
-pub(super) fn tell_of_hidden(messages: usize) {
+pub(super) fn tell_of_hidden(hidden: &[candor_mail::HiddenMessage]) {
+    let kept = hidden.iter().filter(|it| it.id.is_kept_by_hold()).count();
+    if kept > 0 {
+        say(format_args!(
+            "not exported: {kept} that a legal hold has kept; see `candor hold export`"
+        ));
+    }
+    let messages = hidden.len() - kept;
     if messages > 0 {
         say(format_args!(
             "not exported: {messages} that a migration has hidden; see `candor user hidden`"

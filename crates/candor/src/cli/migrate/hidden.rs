@@ -40,18 +40,21 @@ pub struct Unhide {
 impl Hidden {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let _: ClusterStatus = client.read(&["status"], &()).await?;
-        let hidden = remote::account(client, 0, self.address).hidden().await?;
+        let hidden = remote::account(client, 0, self.address)
+            .hidden_by_passes()
+            .await?;
         let mut groups = BTreeMap::<_, Vec<&HiddenMessage>>::new();
         for it in &hidden {
-            let days = it.seconds_left.div_ceil(DAY_SECONDS);
+            let days = (it.seconds_left < u64::MAX).then(|| it.seconds_left.div_ceil(DAY_SECONDS));
             groups.entry((&it.folder, days)).or_default().push(it);
         }
         for ((folder, days), messages) in groups {
             let size = ByteSize(messages.iter().map(|it| it.bytes).sum());
-            let (messages, days) = (count(messages.len() as u64, "message"), count(days, "day"));
-            say(format_args!(
-                "{folder:?}: {messages} ({size}), for {days} more"
-            ));
+            let messages = count(messages.len() as u64, "message");
+            let time = days.map_or("under a legal hold".into(), |it| {
+                format!("for {} more", count(it, "day"))
+            });
+            say(format_args!("{folder:?}: {messages} ({size}), {time}"));
         }
         say(format_args!("hidden: {}", hidden.len()));
         Ok(())
@@ -62,7 +65,7 @@ impl Unhide {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let _: ClusterStatus = client.read(&["status"], &()).await?;
         let account = remote::account(client, 0, self.address);
-        let mut hidden = account.hidden().await?;
+        let mut hidden = account.hidden_by_passes().await?;
         let folders = Vec::from_iter(self.folder.iter().map(|it| canonical_name(it)));
         for folder in &folders {
             let has_any = hidden.iter().any(|it| it.folder == *folder);

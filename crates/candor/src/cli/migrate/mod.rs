@@ -6,7 +6,7 @@ mod from;
 mod give_up;
 mod hidden;
 mod namespace;
-mod remote;
+pub(super) mod remote;
 mod report;
 mod salvage;
 

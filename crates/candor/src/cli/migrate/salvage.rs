@@ -123,7 +123,7 @@ impl Salvage {
         }
         (lost_redirects.iter()).for_each(|it| say(format_args!("LOST: {it}")));
         let hidden = unless_lost(source.account.hidden().await)?.unwrap_or_default();
-        super::export::tell_of_hidden(hidden.len());
+        super::export::tell_of_hidden(&hidden);
         let lost_hidden = source.lost_among(hidden).await?;
         for it in &lost_hidden {
             say(format_args!(

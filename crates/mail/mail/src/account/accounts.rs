@@ -51,6 +51,8 @@ pub(crate) fn create(
                 inbox,
                 root: None,
                 summaries: None,
+                legal_hold: None,
+                oldest_arrivals: None,
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),
@@ -181,6 +183,7 @@ pub(crate) fn delete(
     is_quarantined: bool,
 ) -> Result<()> {
     let listing = directory::require(pages, address)?;
+    listing.require_no_hold()?;
     let mailbox = match is_quarantined {
         true => unless_damaged(Mailbox::find(pages, address))?.flatten(),
         false => Mailbox::find(pages, address)?,

@@ -31,6 +31,9 @@ pub(crate) struct Mailbox<'a> {
     pub is_salvaged: bool,
     /// Present if it was opened beside a long change.
     pub holding: Option<Holding>,
+    pub is_under_legal_hold: bool,
+    /// Its listing says that a sweep has seen all of its Trash and Junk.
+    pub has_noted_arrivals: bool,
 }
 
 impl Header {
@@ -136,6 +139,8 @@ impl<'a> Mailbox<'a> {
             saving_unix_seconds: 0,
             is_salvaged: false,
             holding: None,
+            is_under_legal_hold: listing.held_since().is_some(),
+            has_noted_arrivals: listing.oldest_arrivals.is_some(),
         })
     }
 

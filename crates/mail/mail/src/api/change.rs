@@ -155,6 +155,8 @@ pub enum Change {
         to: String,
         remove: bool,
     },
+    /// Each names its answer. From level 4 on.
+    Retention(RetentionChange),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -194,6 +196,7 @@ impl Change {
                 matches!(step, Step::Begin { .. } | Step::Discard { .. })
             }
             Self::Copy { remove, .. } | Self::CopyEach { remove, .. } => *remove,
+            Self::Retention(change) => change.is_destructive(),
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             // Nothing is saved under a lost page. A redirect's id names its message.
@@ -221,13 +224,17 @@ impl Change {
         }
     }
 
-    /// Whether it decides who may log in. Nothing that the account does or suffers may hold that
-    /// up: not its share, a long change or a quarantine.
+    /// Whether it decides who may log in, or a legal hold. Nothing that the account does or suffers
+    /// may hold that up: not its share, a long change or a quarantine.
     pub fn controls_access(&self) -> bool {
         matches!(
             self,
             Self::SetPassword { .. } | Self::EditAccess(_) | Self::DeleteAccount
-        )
+        ) || self.sets_legal_hold()
+    }
+
+    pub(crate) fn sets_legal_hold(&self) -> bool {
+        matches!(self, Self::Retention(change) if change.sets_hold())
     }
 
     /// For a change that sessions try whatever the level, and can do without. Below this it must not be sent.

@@ -1,4 +1,5 @@
-//! Mail that a transfer has taken out of its folder, and that can still be put back.
+//! Mail that a transfer has taken out of its folder, and that can still be put back. Or that was
+//! expunged under a legal hold.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +8,8 @@ use super::{Flags, FolderId, InternalDate, Uid};
 /// Counted in the time that the database is served, so it is never less by any clock.
 pub const HIDDEN_DAYS: u64 = 30;
 
-/// Never used twice within an account. What was hidden later has a higher one.
+/// Never used twice within an account. What a transfer hid later has a higher one, and what a legal
+/// hold has kept comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HiddenId {
     /// When it may be destroyed, in seconds of the database's own count.
@@ -25,10 +27,25 @@ pub struct HiddenMessage {
     pub flags: Flags,
     pub date: InternalDate,
     pub bytes: u64,
+    /// The highest number while the account is under a legal hold.
     pub seconds_left: u64,
 }
 
 impl HiddenId {
+    pub(crate) fn kept_by_hold(folder: FolderId, uid: Uid, stored: u64) -> Self {
+        Self {
+            due: u64::MAX,
+            folder,
+            uid,
+            stored,
+        }
+    }
+
+    /// Then its owner has deleted it, and must not get it back unasked.
+    pub fn is_kept_by_hold(self) -> bool {
+        self.due == u64::MAX
+    }
+
     /// The one that it had in its folder.
     pub fn uid(self) -> Uid {
         self.uid

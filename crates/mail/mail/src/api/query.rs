@@ -122,4 +122,6 @@ pub enum Query {
     Subscribed,
     /// `SaveDates`, of the first of `uids` that exist. From level 4 on.
     SaveDates { folder: FolderId, uids: UidSet },
+    /// `Retention`. From level 4 on.
+    Retention(RetentionQuery),
 }

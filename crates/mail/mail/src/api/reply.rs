@@ -112,6 +112,7 @@ pub enum Answer {
         dates: Vec<(Uid, u64)>,
         next: Option<Uid>,
     },
+    Retention(RetentionAnswer),
 }
 
 /// What has become of an account that existed at some time.

@@ -20,6 +20,9 @@ pub(super) fn change_bytes(change: &Change) -> usize {
         Change::AppendEach { messages, .. } => (messages.iter())
             .map(|it| it.last_piece.len() + it.structure.len())
             .sum(),
+        Change::Retention(crate::RetentionChange::KeepAgain { message, .. }) => {
+            message.step_bytes()
+        }
         Change::Handover(_, step) => step.bytes(),
         Change::SaveSummary { summary, .. } => summary.bytes.len(),
         Change::Transfer { step, .. } => step.size().1,

@@ -15,7 +15,7 @@ use super::{Clock, Database, Output};
 use crate::job::{Result, Stop, Time};
 use crate::quarantine::giving_up::Losses;
 use crate::request;
-use crate::{Call, Change, CommitPoint, Operation, Refusal, Step};
+use crate::{Call, Change, CommitPoint, Operation, Refusal, RetentionChange, Step};
 
 const REPAIRING_LEVEL: u64 = 4;
 /// A reader that is told of a repair is back by then.
@@ -399,6 +399,7 @@ fn frees_mail(change: &Change) -> bool {
     matches!(
         change,
         Change::Expunge { .. }
+            | Change::Retention(RetentionChange::Expire { .. })
             | Change::GiveUp { .. }
             | Change::GiveUpHidden(_)
             | Change::DeleteFolder { .. }

@@ -44,6 +44,8 @@ impl Listing {
             timeline: _,
             root: _,
             summaries: _,
+            legal_hold: _,
+            oldest_arrivals: _,
             is_partial: _,
             validity_stamp: _,
             validity_shift: _,

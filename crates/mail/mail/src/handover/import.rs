@@ -120,7 +120,7 @@ fn adopt(
         for queued in outbox::all(pages, tree)? {
             schedule::add(pages, &queued.due(address))?;
         }
-        expiry::schedule_again(pages, (address, tree), listing.arrival, now)?;
+        expiry::schedule_again(pages, (address, tree), &listing, now)?;
         disown_long_change(pages, tree)?;
     }
     directory::put(pages, address, &listing)

@@ -19,6 +19,7 @@ use crate::job::{Result, Stop};
 use crate::long_change::flagging::{Alike, conflicts};
 use crate::long_change::visit::{self, Visited};
 use crate::message::{adjacent, flags};
+use crate::retention::legal_hold::keep_or_release;
 use crate::schema::{
     Action, Advance, Charge, Edit, Entry, FolderState, Plan, UID_ANSWERS_LEVEL, level,
 };
@@ -130,7 +131,12 @@ impl Plan {
     ) -> Result<Self> {
         let folder = mailbox.folder_named(pages, folder)?;
         let uids = mailbox.marked(pages, &folder, Mark::Present, uid.0..=uid.0)?;
-        Self::new(&folder, uids, Action::Expunge, false)
+        Self::expunge_present(&folder, uids)
+    }
+
+    /// The same for messages that all exist.
+    pub fn expunge_present(folder: &FolderState, uids: UidSet) -> Result<Self> {
+        Self::new(folder, uids, Action::Expunge, false)
     }
 
     fn new(
@@ -277,6 +283,7 @@ impl Plan {
         };
         let mut edits = Edits {
             plan: self,
+            kept_from: advance.kept_from.clone(),
             has_flagged: false,
             saved_unix_seconds,
             tree,
@@ -314,6 +321,7 @@ impl Plan {
 
 struct Edits<'p> {
     plan: &'p Plan,
+    kept_from: Option<String>,
     has_flagged: bool,
     saved_unix_seconds: u64,
     tree: Tree,
@@ -330,7 +338,6 @@ impl Edits<'_> {
         rows: &mut Vec<(Uid, Entry)>,
         conflicting: &mut UidSet,
     ) -> Result<()> {
-        let stored = Vec::from_iter(rows.iter().map(|(_, entry)| entry.stored));
         match &self.plan.action {
             Action::Store {
                 edit,
@@ -349,6 +356,7 @@ impl Edits<'_> {
                 return Ok(());
             }
             Action::Copy { remove, first, .. } => {
+                let stored = Vec::from_iter(rows.iter().map(|(_, entry)| entry.stored));
                 match remove {
                     true => self.source.remove_all(pages, rows)?,
                     false => rows.truncate(adjacent::share(pages, self.tree, &stored)?),
@@ -364,7 +372,8 @@ impl Edits<'_> {
                 }
             }
             Action::Expunge => {
-                rows.truncate(adjacent::release(pages, self.tree, &stored)?);
+                let folder = (self.plan.folder, self.kept_from.as_deref());
+                rows.truncate(keep_or_release(pages, self.tree, folder, rows)?);
                 self.source.remove_all(pages, rows)?;
             }
         }

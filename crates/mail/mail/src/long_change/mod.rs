@@ -35,7 +35,12 @@ impl Task {
         match self {
             Self::Messages(plan) | Self::EmptyInbox(plan) => plan.step(pages, mailbox, advance),
             Self::Rename(renaming) => renaming.step(pages, mailbox),
-            Self::Remove(folder) => removal::step(pages, mailbox.tree()?, *folder),
+            Self::Remove(folder) => removal::step(
+                pages,
+                mailbox.tree()?,
+                *folder,
+                advance.kept_from.as_deref(),
+            ),
             Self::Append(batch) => batch.step(pages, mailbox),
         }
     }
@@ -60,10 +65,9 @@ pub(crate) fn begin(
     pages: &mut dyn WritePages,
     mut mailbox: Mailbox,
     id: CallId,
-    task: Task,
+    (task, mut advance): (Task, Advance),
     stride: Stride,
 ) -> Result<Option<Answer>> {
-    let mut advance = Advance::default();
     let meter = &mut Meter::with_stride(pages, stride);
     if task.step(meter, &mut mailbox, &mut advance)? == Progress::Done {
         return task.answer(pages, &mailbox, advance).map(Some);

@@ -5,11 +5,12 @@ use candor_store::sabotage::Sabotage;
 use candor_tree::{Finder, KeyRange, Progress, Tree};
 
 use crate::account::mailbox::Mailbox;
+use crate::folder::rows::Rows;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
 use crate::long_change::gathering::{self, Needs};
 use crate::long_change::visit;
-use crate::message::adjacent;
+use crate::retention::legal_hold::keep_or_release;
 use crate::schema::keys::{self, NameList};
 use crate::schema::{Entry, FolderState, Past, RunFlags, Task, records};
 use crate::{FolderId, INBOX, Refusal, canonical_name};
@@ -45,7 +46,12 @@ impl Mailbox<'_> {
 }
 
 /// It reads no body, and frees only those that have no copy in another folder.
-pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Result<Progress> {
+pub(crate) fn step(
+    pages: &mut WriteMeter,
+    tree: Tree,
+    folder: FolderId,
+    kept_from: Option<&str>,
+) -> Result<Progress> {
     loop {
         let most = visit::most_rows(pages);
         let keys @ [first, ..] = &records::keys(pages, tree, keys::entries(folder), most)?[..]
@@ -55,7 +61,8 @@ pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
         if pages.is_spent() {
             return Ok(Progress::More);
         }
-        let (first, freed) = (keys::parse_uid(first)?, free_entries(pages, tree, keys));
+        let first = keys::parse_uid(first)?;
+        let freed = free_entries(pages, tree, (folder, kept_from), keys);
         let next_from = |uid: u32| Some(uid.max(first.0));
         gathering::after_miss(
             &freed,
@@ -90,18 +97,31 @@ pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
 }
 
 /// Frees the first of these entries at least.
-fn free_entries(pages: &mut WriteMeter, tree: Tree, keys: &[Vec<u8>]) -> Result<()> {
-    let (mut finder, mut stored) = (Finder::new(tree), Vec::new());
+fn free_entries(
+    pages: &mut WriteMeter,
+    tree: Tree,
+    (folder, kept_from): (FolderId, Option<&str>),
+    keys: &[Vec<u8>],
+) -> Result<()> {
+    let (mut finder, mut rows) = (Finder::new(tree), Vec::new());
     for key in keys {
         let entry = records::get_near::<Entry>(pages, &mut finder, key)?;
         let entry = entry.ok_or_else(|| Stop::broken("a key is out of order"))?;
         pages.charge(entry.work());
-        stored.push(entry.stored);
-        if !RunFlags::can_hold(&entry.flags) {
+        let is_last = !RunFlags::can_hold(&entry.flags);
+        rows.push((keys::parse_uid(key)?, entry));
+        if is_last {
             break;
         }
     }
-    let freed = adjacent::release(pages, tree, &stored)?;
+    // Only what is kept needs its present flags.
+    if kept_from.is_some() {
+        let mut reader = Rows::new(tree, &records::require(pages, tree, &keys::folder(folder))?);
+        for (uid, entry) in &mut rows {
+            *entry = reader.bring_up_to_date(pages, *uid, entry.clone())?;
+        }
+    }
+    let freed = keep_or_release(pages, tree, (folder, kept_from), &rows)?;
     pages.charge(visit::change_work(freed));
     // Only the last can have pages of its own.
     let (first, last) = (&keys[0][..], &keys[freed - 1][..]);

@@ -9,8 +9,9 @@ use crate::folder::conversion;
 use crate::job::{Result, Stride, Time};
 use crate::message::uploads;
 use crate::quarantine::giving_up;
+use crate::retention::{self, legal_hold};
 use crate::schema::{Advance, Batch, Edit, Plan, Task, level};
-use crate::{Answer, Call, Change, handover, long_change, outbox, transfer};
+use crate::{Answer, Call, Change, RetentionChange, handover, long_change, outbox, transfer};
 
 pub(super) fn apply(
     pages: &mut dyn WritePages,
@@ -33,15 +34,21 @@ pub(super) fn apply(
     // It serves one opening. An account's first change gives it a tree, and so another listing.
     let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
-        Mailbox::open_for(pages, address, fresh_listing.take(), change).map(|mut mailbox| {
-            mailbox.saving_unix_seconds = saving_unix_seconds;
-            mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
-            mailbox
-        })
+        let mut mailbox = Mailbox::open_for(pages, address, fresh_listing.take(), change)?;
+        mailbox.saving_unix_seconds = saving_unix_seconds;
+        mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
+        mailbox.invite_sweep(pages, change).map(|()| mailbox)
+    };
+    let begin_at = |pages: &mut dyn WritePages, mailbox, task, advance| {
+        crate::summaries::forget_before(pages, address, &task)?;
+        long_change::begin(pages, mailbox, call.id, (task, advance), stride)
     };
     let begin = |pages: &mut dyn WritePages, mailbox, task| {
-        crate::summaries::forget_before(pages, address, &task)?;
-        long_change::begin(pages, mailbox, call.id, task, stride)
+        begin_at(pages, mailbox, task, Advance::default())
+    };
+    let expunge = |pages: &mut dyn WritePages, mailbox, plan| {
+        let start = Mailbox::start_of_expunge(&mailbox, pages, &plan)?;
+        begin_at(pages, mailbox, Task::Messages(plan), start)
     };
     match change {
         Change::CreateAccounts(new) => {
@@ -68,8 +75,9 @@ pub(super) fn apply(
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
+            let start = mailbox.start_of_removal(pages, name)?;
             let task = mailbox.begin_removal(pages, name)?;
-            return begin(pages, mailbox, task);
+            return begin_at(pages, mailbox, task, start);
         }
         Change::RenameFolder { from, to } => {
             let mut mailbox = open(pages)?;
@@ -168,7 +176,28 @@ pub(super) fn apply(
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
-            return begin(pages, mailbox, Task::Messages(plan));
+            return expunge(pages, mailbox, plan);
+        }
+        Change::Retention(change) => {
+            retention::require_level(pages)?;
+            match change {
+                RetentionChange::PlaceHold => legal_hold::place(pages, address, now)?,
+                RetentionChange::ReleaseHold => legal_hold::release(pages, address, now)?,
+                RetentionChange::KeepAgain { folder, message } => {
+                    return open(pages)?.keep_again(pages, folder, message).map(Some);
+                }
+                RetentionChange::NoteArrivals(sweep) => {
+                    open(pages)?.note_arrivals(pages, *sweep, now)?
+                }
+                RetentionChange::Expire { folder, sweep } => {
+                    let mailbox = open(pages)?;
+                    let (folder, uids) = mailbox.expired(pages, folder, *sweep, now)?;
+                    return expunge(pages, mailbox, Plan::expunge_present(&folder, uids)?);
+                }
+                RetentionChange::CountTimeServed => {
+                    transfer::expiry::save_served_seconds(pages, now)?
+                }
+            }
         }
         Change::GiveUp { folder, uid } => {
             let mailbox = open(pages)?;

@@ -55,6 +55,7 @@ pub(crate) fn query(
         &Query::HiddenContent { id, offset } => {
             Answer::Content(open(pages)?.hidden_content(pages, id, offset)?)
         }
+        Query::Retention(it) => Answer::Retention(crate::retention::query(pages, address, it)?),
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
         Query::Recipient => {
             let recipient = scripts::recipient(pages, address);

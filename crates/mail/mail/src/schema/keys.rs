@@ -34,7 +34,8 @@
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
-//! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out of its folder
+//! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, or a legal hold has kept
+//! 41                                 Arrivals: when mail came into Trash and Junk
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -73,6 +74,7 @@ pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
 const STAND_IN: u8 = 32;
 pub(crate) const HIDDEN: u8 = 40;
+pub(crate) const ARRIVALS: &[u8] = &[41];
 /// What the keys of all uploads start with.
 pub(crate) const UPLOADS: &[u8] = &[UPLOAD];
 

@@ -6,7 +6,7 @@ use super::tagged::{Decoded, Field, Fields, Unreadable, read_fields, record};
 use crate::{Namespace, SEPARATOR};
 
 record! {
-    /// An entry that a transfer has taken out of its folder.
+    /// An entry that a transfer has taken out of its folder, or that a legal hold has kept.
     struct Hidden {
         1 => folder: String,
         2 => entry: Entry,

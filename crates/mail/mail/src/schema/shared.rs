@@ -30,6 +30,9 @@ record! {
         10 => namespace: Namespace,
         /// The root of its second tree, from level 3 on. See `summaries`.
         20 => summaries: Option<PageId>,
+        /// These two are of level 4. See `retention`.
+        40 => legal_hold: Option<super::LegalHold>,
+        41 => oldest_arrivals: Option<super::OldestArrivals>,
     }
 
     /// Level 3. How far the conversion of the mailboxes has got.

@@ -93,6 +93,8 @@ record! {
         6 => has_changed: bool,
         /// For the entries that it adds.
         20 => saved_unix_seconds: u64,
+        /// Level 4. Under a legal hold, the name of the folder whose entries it removes.
+        21 => kept_from: Option<String>,
     }
 
     /// Level 3. Without this record, a long change holds its whole mailbox.

@@ -161,6 +161,8 @@ layouts! {
             account,
             inbox: FolderId(inbox),
             summaries: None,
+            legal_hold: None,
+            oldest_arrivals: None,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             timeline: Epoch(from.take()?),
@@ -289,6 +291,7 @@ layouts! {
         Self { receipt: ReceiptId { origin: NodeId(origin), run, number }, task }
     };
     Advance = |from| Self {
+        kept_from: None,
         saved_unix_seconds: 0,
         is_applying: from.take()?,
         next: Uid(from.take()?),

@@ -88,3 +88,27 @@ fn a_store_of_a_whole_folder_is_one_step_and_other_steps_gather_their_misses() {
         "{flag:?}"
     );
 }
+
+#[test]
+fn a_sweep_costs_the_same_at_any_size_and_a_hold_at_most_triples_the_steps_of_an_expiry() {
+    use super::retention::{expire, hold, note, release};
+    for messages in [10, 10_000] {
+        let steps = [("free", release()), ("held", hold())].map(|(name, holding)| {
+            let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+            (0..messages).for_each(|_| _ = lone.must(ANN, append(message(600))));
+            lone.must(ANN, rename(INBOX, "Trash"));
+            lone.must(ANN, holding);
+            let noting = note(lone.sweep_now());
+            let noting = cost(&mut lone, noting);
+            assert!(noting.steps == 1 && noting.log_kilobytes <= 2, "{noting:?}");
+            lone.pass_days(11);
+            lone.must(ANN, Change::Retention(RetentionChange::CountTimeServed));
+            let expiring = expire("Trash", lone.sweep_now());
+            let expiring = cost(&mut lone, expiring);
+            assert_eq!(lone.open(ANN, "Trash").folder.messages, 0);
+            println!("{messages} messages, {name}: note {noting:?}, expire {expiring:?}");
+            expiring.steps
+        });
+        assert!(steps[1] <= 3 * steps[0], "{steps:?}");
+    }
+}

@@ -4,6 +4,7 @@ mod converting;
 mod looking;
 mod packing;
 mod reshaping;
+pub(super) mod retention;
 
 use std::collections::BTreeMap;
 

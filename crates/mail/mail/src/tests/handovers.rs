@@ -48,7 +48,7 @@ fn receive() -> Change {
 }
 
 impl Lone {
-    fn receiving() -> Self {
+    pub(super) fn receiving() -> Self {
         let mut lone = Self::new(CACHE_BYTES);
         lone.must(BOB, create_table(None));
         lone.must(BOB, receive());
@@ -61,7 +61,7 @@ impl Lone {
         found.unwrap().finish(|page| self.store.version(page))
     }
 
-    fn copy_ann_to(&mut self, target: &mut Self) {
+    pub(super) fn copy_ann_to(&mut self, target: &mut Self) {
         let (ann, mut from) = (|| address(ANN), Bytes::new());
         let head = loop {
             let Exported::Outline { head, rows, next } = self.export(Export::Outline {

@@ -20,6 +20,7 @@ pub(crate) mod outbox;
 mod owners;
 mod packed;
 mod plain;
+mod retention;
 mod revivals;
 mod saving_times;
 mod skips;

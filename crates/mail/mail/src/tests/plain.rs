@@ -27,6 +27,7 @@ pub struct PlainAccount {
     pub subscriptions: BTreeSet<String>,
     /// Of the folder that last gave up each name.
     pub last_validities: BTreeMap<String, u32>,
+    pub retention: super::comparison::retention::PlainRetention,
 }
 
 impl PlainFolder {
@@ -57,7 +58,7 @@ impl PlainFolder {
         self.uid_next += 1;
     }
 
-    fn remove(&mut self, uids: &UidSet) {
+    pub fn remove(&mut self, uids: &UidSet) {
         self.modseq += u64::from(!uids.is_empty());
         (self.expunges).extend(uids.iter().map(|uid| (uid, self.modseq)));
         self.messages.retain(|&uid, _| !uids.contains(uid));
@@ -171,9 +172,19 @@ impl PlainAccount {
                 let folder = self.by_id(*folder);
                 let is_named = |uid: Uid| uids.as_ref().is_none_or(|uids| uids.contains(uid.0));
                 let gone = folder.uids(|it| it.flags.has(Flags::DELETED) && is_named(it.uid));
-                folder.remove(&gone);
+                let id = folder.id;
+                let name = self
+                    .folders
+                    .iter()
+                    .find(|it| it.1.id == id)
+                    .unwrap()
+                    .0
+                    .clone();
+                self.keep(&name, &gone);
+                self.by_id(id).remove(&gone);
                 return Ok(Answer::Expunged(gone));
             }
+            Change::Retention(change) => return Ok(self.apply_retention(change)),
             other => return self.apply_reshaping(other),
         }
         Ok(Answer::Done)

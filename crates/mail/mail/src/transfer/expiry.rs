@@ -15,7 +15,7 @@ use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
 use crate::schema::keys::HIDDEN;
-use crate::schema::{Arrival, Served, records};
+use crate::schema::{Listing, Served, records};
 use crate::transfer::hidden;
 use crate::{Address, HIDDEN_DAYS, HiddenId};
 
@@ -40,6 +40,11 @@ pub(crate) fn served_seconds(pages: &mut dyn ReadPages, now: Time) -> Result<u64
     Ok(Served::read(pages)?.until(now).seconds)
 }
 
+pub(crate) fn save_served_seconds(pages: &mut dyn WritePages, now: Time) -> Result<()> {
+    let served = Served::read(pages)?.until(now);
+    records::put(pages, TREE, SERVED, &served)
+}
+
 /// Returns when the mail that the account hides now is due, by the database's count.
 pub(crate) fn schedule(pages: &mut dyn WritePages, address: &Address, now: Time) -> Result<u64> {
     let due = served_seconds(pages, now)?.saturating_add(HIDDEN_SECONDS);
@@ -50,12 +55,19 @@ pub(crate) fn schedule(pages: &mut dyn WritePages, address: &Address, now: Time)
 pub(crate) fn schedule_again(
     pages: &mut dyn WritePages,
     (address, tree): (&Address, Tree),
-    arrival: Arrival,
+    listing: &Listing,
     now: Time,
 ) -> Result<()> {
+    let arrival = listing.arrival;
+    if let Some(end) = listing.legal_hold.and_then(|it| it.ends_served_seconds) {
+        schedule_at(pages, address, arrival.served_seconds_of_database(end), now)?;
+    }
     let mut range = hidden::all();
     while let Some(key) = records::first_key(pages, tree, range)? {
-        let due = HiddenId::parse(&key)?.due;
+        let id @ HiddenId { due, .. } = HiddenId::parse(&key)?;
+        if id.is_kept_by_hold() {
+            break;
+        }
         let covered = schedule_at(pages, address, arrival.served_seconds_of_database(due), now)?;
         let Some(next) = arrival.served_seconds(covered).max(due).checked_add(1) else {
             break;
@@ -68,8 +80,7 @@ pub(crate) fn schedule_again(
 
 /// Returns when the account will be looked at, which is `due` or up to an hour later.
 fn schedule_at(pages: &mut dyn WritePages, address: &Address, due: u64, now: Time) -> Result<u64> {
-    let served = Served::read(pages)?.until(now);
-    records::put(pages, TREE, SERVED, &served)?;
+    save_served_seconds(pages, now)?;
     let hour = due.div_ceil(EXPIRY_INTERVAL.as_secs());
     let key = [&[DUE][..], &hour.to_be_bytes(), address.as_str().as_bytes()].concat();
     TREE.put(pages, &key, &[])?;
@@ -94,18 +105,18 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     let end = [&[DUE][..], &(hour + 1).to_be_bytes()].concat();
     let range = KeyRange::new(&[DUE][..]..&end[..]);
     let keys = records::keys(pages, TREE, range, MAX_ACCOUNTS_AT_ONCE)?;
+    let mut has_destroyed = false;
     for key in &keys {
         let address = (key.get(end.len()..)).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
         let address = address.ok_or_else(|| Stop::broken("hidden mail is due for no address"))?;
         while !pages.is_spent() {
             pages.charge(CHANGE_WORK);
-            match unless_damaged(oldest(pages, &address))? {
-                Some(Some((tree, id, arrival)))
-                    if id.due <= arrival.served_seconds(served.seconds) =>
-                {
+            match unless_damaged(oldest_if_due(pages, &address, served.seconds))? {
+                Some(Some((tree, id))) => {
                     hidden::destroy(pages, tree, id)?;
+                    has_destroyed = true;
                 }
-                Some(_) => {
+                Some(None) => {
                     TREE.delete(pages, key)?;
                     break;
                 }
@@ -114,21 +125,27 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
         }
     }
     let was_cut_short = pages.is_spent() || keys.len() == MAX_ACCOUNTS_AT_ONCE;
-    Ok(match was_cut_short && pages.has_written() {
-        true => Progress::More,
-        false => Progress::Done,
-    })
+    // Large bodies are freed by the next round of tidying.
+    Ok(
+        match has_destroyed || was_cut_short && pages.has_written() {
+            true => Progress::More,
+            false => Progress::Done,
+        },
+    )
 }
 
-fn oldest(
+fn oldest_if_due(
     pages: &mut dyn ReadPages,
     address: &Address,
-) -> Result<Option<(Tree, HiddenId, Arrival)>> {
-    let listing = directory::find(pages, address)?;
-    let Some((tree, arrival)) = listing.and_then(|it| Some((Tree::at(it.root?), it.arrival)))
-    else {
+    served_seconds: u64,
+) -> Result<Option<(Tree, HiddenId)>> {
+    let listing = directory::find(pages, address)?.filter(|it| !it.is_partial);
+    let Some((tree, listing)) = listing.and_then(|it| Some((Tree::at(it.root?), it))) else {
         return Ok(None);
     };
     let key = records::first_key(pages, tree, hidden::all())?;
-    (key.map(|key| Ok((tree, HiddenId::parse(&key)?, arrival)))).transpose()
+    let oldest = key.map(|it| HiddenId::parse(&it)).transpose()?;
+    let now = listing.arrival.served_seconds(served_seconds);
+    let is_due = |&id: &HiddenId| listing.hidden_due(id).is_some_and(|due| due <= now);
+    Ok(oldest.filter(is_due).map(|id| (tree, id)))
 }

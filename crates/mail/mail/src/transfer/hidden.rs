@@ -9,9 +9,8 @@ use std::ops::Bound;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Key, KeyRange, Tree, join};
 
-use crate::account::disk_space;
-use crate::account::limits;
 use crate::account::mailbox::Mailbox;
+use crate::account::{directory, disk_space, limits};
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::names;
 use crate::job::{Result, Stop};
@@ -106,6 +105,7 @@ impl Mailbox<'_> {
         let (Some(tree), mut listed) = (self.tree, Vec::new()) else {
             return Ok(Vec::new());
         };
+        let listing = directory::require(pages, self.address)?;
         let start = after.map_or_else(|| join(&[&[HIDDEN]]), HiddenId::key);
         let bounds = (
             Bound::Excluded(&start[..]),
@@ -120,10 +120,12 @@ impl Mailbox<'_> {
                 flags: entry.flags,
                 date: entry.date,
                 bytes: entry.bytes,
-                seconds_left: expiry::seconds_until(
-                    pages,
-                    self.arrival.served_seconds_of_database(id.due),
-                )?,
+                seconds_left: match listing.hidden_due(id) {
+                    Some(due) => {
+                        expiry::seconds_until(pages, self.arrival.served_seconds_of_database(due))?
+                    }
+                    None => u64::MAX,
+                },
             });
         }
         Ok(listed)

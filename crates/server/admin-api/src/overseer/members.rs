@@ -34,6 +34,10 @@ impl Overseer {
         members
     }
 
+    pub fn expiry_order(&self) -> Option<candor_cluster::ExpiryOrder> {
+        self.0.membership.borrow().expiry
+    }
+
     pub fn named_token(&self, hash: &str) -> Option<candor_cluster::NamedToken> {
         self.0.membership.borrow().named_tokens.get(hash)?.clone()
     }

@@ -52,6 +52,13 @@ pub(super) fn all() -> Vec<Route> {
         route("POST /v1/users/{address}/transfer", Admin, transfer::call, "Migrate, export or salvage mail"),
         route("POST /v1/scripts/check", Admin, scripts::check, "Check a Sieve script").takes::<scripts::CheckScript>(),
 
+        route("GET /v1/holds", Admin, holds::list, "List the accounts that are under a legal hold"),
+        route("GET /v1/users/{address}/hold", Admin, holds::show, "Show whether an account is under a legal hold"),
+        route("PUT /v1/users/{address}/hold", Admin, holds::place, "Place a legal hold"),
+        route("DELETE /v1/users/{address}/hold", Admin, holds::release, "Release a legal hold"),
+        route("GET /v1/expiry", ReadOnly, expiry::show, "Show how long mail stays in Trash and Junk"),
+        route("PUT /v1/expiry", Admin, expiry::set, "Set how long mail stays in Trash and Junk").takes::<expiry::NewExpiry>(),
+
         route("GET /v1/databases/{id}/status", ReadOnly, status_parts::database, "Show one database"),
         route("POST /v1/databases/{id}/checkpoint", Admin, chores::checkpoint, "Write out the dirty pages"),
         route("POST /v1/databases/{id}/verify", Admin, chores::verify, "Verify and repair every page"),

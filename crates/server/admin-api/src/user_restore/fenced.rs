@@ -4,7 +4,7 @@
 //! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
-use candor_mail::{Request, Step, TransferId};
+use candor_mail::{Request, RetentionChange, Step, TransferId};
 use candor_protocol::MailService;
 use candor_service::HostService;
 use candor_store::Epoch;
@@ -14,6 +14,8 @@ pub(super) struct Fenced {
     service: HostService,
     incarnation: Incarnation,
     run: TransferId,
+    /// Its messages go to no folder, but to what the account's legal hold keeps.
+    is_for_hold: bool,
 }
 
 impl Fenced {
@@ -25,8 +27,16 @@ impl Fenced {
         Ok(Self {
             service: service.clone(),
             incarnation,
+            is_for_hold: false,
             run: TransferId(getrandom::u64().expect("the system has random numbers")),
         })
+    }
+
+    pub fn for_hold(&self) -> Self {
+        Self {
+            is_for_hold: true,
+            ..self.clone()
+        }
     }
 
     pub fn timeline(&self) -> Epoch {
@@ -49,8 +59,16 @@ impl MailService for Fenced {
     async fn call(&self, mut request: Request) -> Result<Reply, Refusal> {
         request.incarnation = Some(self.incarnation);
         if let Operation::Change(Change::Append { folder, message }) = request.operation {
-            let (transfer, step) = (self.run, Step::PutBack { folder, message });
-            request.operation = Operation::Change(Change::Transfer { transfer, step });
+            request.operation = Operation::Change(match self.is_for_hold {
+                true => Change::Retention(RetentionChange::KeepAgain {
+                    folder,
+                    message: message.into(),
+                }),
+                false => Change::Transfer {
+                    transfer: self.run,
+                    step: Step::PutBack { folder, message },
+                },
+            });
         }
         self.service.call(request).await
     }

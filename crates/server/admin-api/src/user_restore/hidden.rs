@@ -1,8 +1,10 @@
 //! The messages that were only hidden. They return to their folders, as with `user unhide`.
+//! What a legal hold had kept returns only to a hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Address, Answer, Change, Flags, FolderId, Query, Refusal, Uid, Uses};
+use candor_mail::{RetentionAnswer, RetentionQuery};
 use candor_protocol::intake::Budget;
 
 use super::fenced::Fenced;
@@ -16,6 +18,21 @@ pub(super) struct Hidden {
 }
 
 impl Hidden {
+    pub fn is_kept_by_hold(&self) -> bool {
+        matches!(self.message.unfiled, Some(Unfiled::Hidden(id)) if id.is_kept_by_hold())
+    }
+
+    pub async fn keep_again(
+        &self,
+        service: &Fenced,
+        budget: &Budget,
+        user: &Address,
+        then: &mut Reader<'_>,
+    ) -> Result<(), ApiError> {
+        let (service, place) = (service.for_hold(), (user, self.folder.as_str()));
+        Ok(super::put_back(&service, budget, place, then, &self.message).await??)
+    }
+
     pub async fn put_back(
         &self,
         service: &Fenced,
@@ -77,6 +94,14 @@ pub(super) async fn find_gone(
     }
     gone.reverse();
     Ok(gone)
+}
+
+/// Ask the present database only if the other has known holds, since it may be below their level.
+pub(super) async fn is_held(reader: &mut Reader<'_>) -> Result<bool, ApiError> {
+    let answer = reader
+        .ask(Query::Retention(RetentionQuery::HeldSince))
+        .await?;
+    Ok(answer != Answer::Retention(RetentionAnswer::HeldSince(None)))
 }
 
 pub(super) async fn list(reader: &mut Reader<'_>) -> Result<Vec<Hidden>, ApiError> {

@@ -249,6 +249,12 @@ async fn restore(
     // Last, since no quota had counted it. An account that has lived on still has it, or let it expire.
     if is_made_anew || !is_same_timeline {
         for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+            if gone.is_kept_by_hold() {
+                if hidden::is_held(&mut now).await? {
+                    gone.keep_again(&service, &budget, &user, &mut then).await?;
+                }
+                continue;
+            }
             gone.put_back(&service, &budget, &user, &mut then).await?;
             (done.messages, done.bytes) = (done.messages + 1, done.bytes + gone.message.bytes);
             done.unhidden += 1;

@@ -159,7 +159,9 @@ async fn put_back_account(
         other => return Err(other.err().unwrap_or_else(unexpected)),
     };
     let old = then.inventory().await?;
+    let was_held = hidden::is_held(&mut then).await?;
     if old.messages.is_empty()
+        && !was_held
         && outbox::list(&mut then).await?.is_empty()
         && hidden::list(&mut then).await?.is_empty()
     {
@@ -232,6 +234,16 @@ async fn put_back_account(
         (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
     }
     for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+        if gone.is_kept_by_hold() {
+            if hidden::is_held(&mut now).await? {
+                if !order.dry_run {
+                    gone.keep_again(&service, &budget, user, &mut then).await?;
+                }
+                (report.messages, report.bytes) =
+                    (report.messages + 1, report.bytes + gone.message.bytes);
+            }
+            continue;
+        }
         // It was deleted at the source, and the database may have let it expire.
         if !order.with_deleted && !is_made_anew {
             report.deleted += 1;
@@ -241,6 +253,10 @@ async fn put_back_account(
             gone.put_back(&service, &budget, user, &mut then).await?;
         }
         (report.messages, report.bytes) = (report.messages + 1, report.bytes + gone.message.bytes);
+    }
+    if was_held && !hidden::is_held(&mut now).await? {
+        let advice = "it was under a legal hold in that copy. Unless that was released, run `candor hold place`, and then this again";
+        report.problem.get_or_insert(advice.into());
     }
     Ok(())
 }

@@ -298,6 +298,7 @@ fn subject(call: &Call) -> AccountKey {
         Operation::Change(Change::SetPassword { .. } | Change::EditAccess(_)) => {
             other_part(mailbox)
         }
+        Operation::Change(ref change) if change.sets_legal_hold() => other_part(mailbox),
         _ => mailbox,
     }
 }

@@ -44,7 +44,10 @@ impl World<'_> {
             name: name.clone(),
             is_folder: account.folders.contains_key(name),
             is_subscribed: account.subscriptions.contains(name),
-            uses: Uses::NONE,
+            uses: match account.retention.is_other_trash && name == FOLDERS[1] {
+                true => Uses::TRASH,
+                false => Uses::NONE,
+            },
         };
         let mut expected: Vec<_> = names.into_iter().map(listed).collect();
         expected.sort_by(|a, b| a.name.split('/').cmp(b.name.split('/')));
@@ -73,6 +76,7 @@ impl PlainAccount {
             }
             Change::CreateFolder { name, .. } => self.create(name),
             Change::DeleteFolder { name } => {
+                self.keep(name, &set(EVERY));
                 return match self.folders.remove(name) {
                     Some(folder) => {
                         self.last_validities.insert(name.clone(), folder.validity.0);

@@ -1,0 +1,127 @@
+//! Legal holds: `docs/operating/retention.md`.
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_mail::{Address, Answer, Change, Operation, Query, RETENTION_LEVEL, Refusal};
+use candor_mail::{RetentionAnswer, RetentionChange, RetentionQuery};
+use candor_protocol::MailService;
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::connection::Operator;
+use super::{Admin, ApiError, Shared, users};
+
+const DATABASES_AT_ONCE: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    pub address: Address,
+    /// Null unless the account is held.
+    pub since_unix_seconds: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Holds {
+    pub holds: Vec<Hold>,
+    /// Those that did not answer.
+    pub unknown: Vec<DatabaseId>,
+    /// Accounts are moving between databases, so one may have been missed.
+    pub is_growing: bool,
+}
+
+impl Admin {
+    pub(super) fn require_retention_level(&self) -> Result<(), ApiError> {
+        match self.host().level() >= RETENTION_LEVEL {
+            true => Ok(()),
+            false => Err(ApiError::BadRequest(
+                "run `candor upgrade finish` first".into(),
+            )),
+        }
+    }
+}
+
+pub(super) async fn place(
+    State(admin): Shared,
+    Extension(operator): Extension<Operator>,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    admin.require_retention_level()?;
+    let change = Change::Retention(RetentionChange::PlaceHold);
+    users::edit(&admin, operator, &address, change).await
+}
+
+pub(super) async fn release(
+    State(admin): Shared,
+    Extension(operator): Extension<Operator>,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    admin.require_retention_level()?;
+    let change = Change::Retention(RetentionChange::ReleaseHold);
+    users::edit(&admin, operator, &address, change).await
+}
+
+pub(super) async fn show(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<Json<Hold>, ApiError> {
+    admin.require_retention_level()?;
+    let (address, query) = (
+        address.parse()?,
+        Query::Retention(RetentionQuery::HeldSince),
+    );
+    match admin.service.ask(&address, Operation::Query(query)).await? {
+        Answer::Retention(RetentionAnswer::HeldSince(since_unix_seconds)) => Ok(Json(Hold {
+            address,
+            since_unix_seconds,
+        })),
+        _ => Err(Refusal::Unavailable.into()),
+    }
+}
+
+/// It reads every database's directory, and no mailbox.
+pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> {
+    admin.require_retention_level()?;
+    let is_growing = || {
+        admin
+            .coordinator
+            .seen_orders()
+            .borrow()
+            .growing_to
+            .is_some()
+    };
+    let (host, was_growing, mut all) = (admin.host(), is_growing(), Holds::default());
+    let databases = stream::iter(Vec::from_iter(host.layout().database_ids()));
+    let asking = databases.map(|id| async move { (id, holds_in(host, id).await) });
+    let mut answers = asking.buffered(DATABASES_AT_ONCE);
+    while let Some((id, holds)) = answers.next().await {
+        match holds {
+            Some(holds) => all.holds.extend(holds),
+            None => all.unknown.push(id),
+        }
+    }
+    all.holds.sort_by(|a, b| a.address.cmp(&b.address));
+    all.is_growing = was_growing || is_growing();
+    Ok(Json(all))
+}
+
+async fn holds_in(host: &Host, database: DatabaseId) -> Option<Vec<Hold>> {
+    let (mut holds, mut after) = (Vec::new(), None);
+    loop {
+        let query = Operation::Query(Query::Retention(RetentionQuery::Held { after }));
+        let answer = host.ask_database(database, query).await;
+        let Ok(Answer::Retention(RetentionAnswer::Held { accounts, next })) = answer else {
+            return None;
+        };
+        holds.extend(accounts.into_iter().map(|(address, since)| Hold {
+            address,
+            since_unix_seconds: Some(since),
+        }));
+        after = next;
+        if after.is_none() {
+            return Some(holds);
+        }
+    }
+}
