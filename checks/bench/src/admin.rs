@@ -48,6 +48,7 @@ pub struct DatabaseStatus {
 #[serde(default)]
 pub struct CopyStatus {
     pub node: u32,
+    pub disk: Option<u32>,
     pub state: String,
     pub lag_ms: u64,
     pub pages_pending: u64,
@@ -143,6 +144,15 @@ impl Admin {
     pub async fn fault(&self, order: Value) -> anyhow::Result<()> {
         self.send(Method::POST, "faults", Some(order)).await?;
         Ok(())
+    }
+
+    pub async fn fault_on_disk(&self, disk: u32, order: Value) -> anyhow::Result<()> {
+        let path = format!("faults?disk={disk}");
+        self.send(Method::POST, &path, Some(order)).await.map(drop)
+    }
+
+    pub async fn ledger_of_disk(&self, disk: u32) -> anyhow::Result<Ledger> {
+        (self.call(Method::GET, &format!("faults?disk={disk}"), None)).await
     }
 
     pub async fn set_repair(&self, settings: Value) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! What single commands, pipelines and long downloads cost on a quiet fleet, in round trips.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -8,6 +9,7 @@ use candor_client::message::{Corpus, MessageId};
 use candor_client::{Stream, connect};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
+use super::report::MAX_MESSAGE_BYTES;
 use crate::cluster::{Cluster, PASSWORD, user_address};
 use crate::mixes::connections::Door;
 
@@ -15,6 +17,8 @@ const PIPELINED: usize = 200;
 const REPEATS: usize = 5;
 /// To 102,400 messages.
 const DOUBLINGS: usize = 9;
+/// A folder holds at most a million messages, and the deliveries need room.
+const EXPUNGED: usize = 990_000;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 struct Client {
@@ -166,5 +170,63 @@ pub async fn run(cluster: &Cluster, round_trip: Duration) -> anyhow::Result<()> 
     let large = [bodies.concat()];
     lmtp.deliver(&user, &large[0]).await?;
     let download = format!("UID FETCH {} BODY.PEEK[]", all + 1);
-    client.time((1, &download), (1, "FETCH"), &large).await
+    client.time((1, &download), (1, "FETCH"), &large).await?;
+
+    for held in (all + 1..EXPUNGED).step_by(all) {
+        let more = all.min(EXPUNGED - held);
+        client.ask(&[format!("COPY 1:{more} INBOX")]).await?;
+    }
+    let mail = (PIPELINED..).map(|it| corpus.message(MessageId(it as u64), &user));
+    deliver_beside_an_expunge(client, &mut lmtp, &user, mail).await
+}
+
+/// Delivers one message after another to the folder, for as long as it takes to empty it.
+async fn deliver_beside_an_expunge(
+    client: &mut Client,
+    lmtp: &mut Lmtp,
+    user: &str,
+    mail: impl Iterator<Item = Vec<u8>>,
+) -> anyhow::Result<()> {
+    (client.ask(&[r"STORE 1:* +FLAGS.SILENT (\Deleted)".into()])).await?;
+    let (began, is_done) = (Instant::now(), AtomicBool::new(false));
+    let expunge = async {
+        let answers = client.ask(&["EXPUNGE".into()]).await?;
+        is_done.store(true, Ordering::Relaxed);
+        anyhow::Ok((answers, began.elapsed()))
+    };
+    let deliver = async {
+        let mut times = Vec::new();
+        for body in mail.filter(|it| it.len() <= MAX_MESSAGE_BYTES) {
+            let began = Instant::now();
+            lmtp.deliver(user, &body).await?;
+            times.push(began.elapsed());
+            if is_done.load(Ordering::Relaxed) {
+                break;
+            }
+        }
+        Ok(times)
+    };
+    let ((answers, time), times) = tokio::try_join!(expunge, deliver)?;
+    let status = client.ask(&["STATUS INBOX (MESSAGES)".into()]).await?;
+    let left = format!("(MESSAGES {})", times.len());
+    ensure!(
+        status.lines.iter().any(|it| it.contains(&left)),
+        "the expunge did not leave just the new messages"
+    );
+    let gone = answers
+        .lines
+        .iter()
+        .filter(|it| it.ends_with(" EXPUNGE\r\n"));
+    let round_trip = client.round_trip;
+    report(
+        &format!("1 EXPUNGE of {}", gone.count()),
+        vec![time],
+        round_trip,
+    );
+    report(
+        &format!("1 of {} deliveries beside it", times.len()),
+        times,
+        round_trip,
+    );
+    Ok(())
 }

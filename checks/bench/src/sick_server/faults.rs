@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::VICTIM;
 use super::network::Conditions;
 use super::servers::Servers;
+
+pub const DISKS: u32 = 4;
+const DYING_DISK: u32 = 1;
+const LYING_DISK: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -33,11 +37,25 @@ pub enum Fault {
     Storm,
     /// It is killed
     Kill,
+    /// Of its four disks, one dies and one lies as above. It goes with no other fault
+    Disks,
+}
+
+fn order_to_lie() -> Value {
+    let each = 0.01 / 3.0;
+    json!({"action": "rates", "rates": {"drop": each, "misdirect": each, "reorder": each}})
 }
 
 impl Fault {
     pub fn needs_injector(self) -> bool {
-        matches!(self, Self::Lies | Self::Iops | Self::Stalls | Self::Storm)
+        matches!(
+            self,
+            Self::Lies | Self::Iops | Self::Stalls | Self::Storm | Self::Disks
+        )
+    }
+
+    pub fn spares(self, disk: Option<u32>) -> bool {
+        self == Self::Disks && !matches!(disk, Some(DYING_DISK | LYING_DISK))
     }
 
     /// Starts the fault now, and ends it at that time. A storm must have been brewed.
@@ -45,10 +63,12 @@ impl Fault {
         let (victim, admin) = (&mut servers.victim, servers.cluster.admin(VICTIM));
         match self {
             Self::Healthy => {}
-            Self::Lies => {
-                let each = 0.01 / 3.0;
-                let rates = json!({"drop": each, "misdirect": each, "reorder": each});
-                (admin.fault(json!({"action": "rates", "rates": rates}))).await?;
+            Self::Lies => admin.fault(order_to_lie()).await?,
+            Self::Disks => {
+                let rates = json!({"read-error": 1, "write-error": 1, "sync-error": 1});
+                let order_to_die = json!({"action": "rates", "rates": rates});
+                admin.fault_on_disk(DYING_DISK, order_to_die).await?;
+                admin.fault_on_disk(LYING_DISK, order_to_lie()).await?;
             }
             Self::Iops => (admin.fault(json!({"action": "slow", "ios_per_second": 100}))).await?,
             Self::Stalls => {
@@ -71,12 +91,17 @@ impl Fault {
             Self::Kill => victim.signal(Signal::KILL)?,
         }
         sleep_until(until).await;
-        if self == Self::Lies {
-            let lies: u64 = admin.ledger().await?.injected.values().sum();
+        let ledger = match self {
+            Self::Lies => Some(admin.ledger().await?),
+            Self::Disks => Some(admin.ledger_of_disk(LYING_DISK).await?),
+            _ => None,
+        };
+        if let Some(ledger) = ledger {
+            let lies: u64 = ledger.injected.values().sum();
             ensure!(lies > 0, "the disk never lied");
         }
         match self {
-            Self::Healthy | Self::Cpu => {}
+            Self::Healthy | Self::Cpu | Self::Disks => {}
             Self::Lies | Self::Iops | Self::Stalls | Self::Storm => {
                 admin.fault(json!({"action": "clear"})).await?;
             }

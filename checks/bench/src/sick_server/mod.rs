@@ -11,11 +11,12 @@ mod report;
 mod servers;
 mod traffic;
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::value_parser;
 use futures_util::future::join_all;
 use serde_json::json;
@@ -90,6 +91,12 @@ impl Options {
 
 /// Returns whether every figure was within its limit.
 pub async fn run(options: Options) -> anyhow::Result<bool> {
+    let faults = &options.faults;
+    ensure!(
+        !faults.contains(&Fault::Disks)
+            || matches!(faults[..], [Fault::Disks] | [Fault::Healthy, Fault::Disks]),
+        "give `--faults disks` or `--faults healthy,disks`: the other faults are for one disk"
+    );
     network::enter_own_network()?;
     allow_many_connections()?;
     say("starting");
@@ -157,9 +164,13 @@ async fn measure(
     samples.retain(|it| it.intended >= start && is_spared(it.user));
 
     let after = servers.cluster.admin(1).status().await?;
-    let (mut moved, mut affected) = ([0, 0], std::collections::BTreeSet::new());
+    let (mut moved, mut affected, mut on_sound_disks) = ([0, 0], BTreeSet::new(), BTreeSet::new());
     for (old, new) in before.databases.iter().zip(&after.databases) {
-        let is_affected = old.active == Some(VICTIM);
+        let was_active = old.active == Some(VICTIM);
+        let is_disk_sound =
+            (old.copies.iter()).any(|it| it.node == VICTIM && fault.spares(it.disk));
+        let is_affected = was_active && !is_disk_sound;
+        on_sound_disks.extend((was_active && is_disk_sound).then_some(old.id));
         affected.extend(is_affected.then_some(old.id));
         moved[usize::from(!is_affected)] += usize::from(old.epoch != new.epoch);
     }
@@ -168,6 +179,7 @@ async fn measure(
         struck_at,
         samples,
         is_affected: traffic.are_users_of(&affected),
+        is_on_sound_disk: traffic.are_users_of(&on_sound_disks),
         moved,
         retries: traffic.users.doors.retries() - retries,
     })

@@ -16,7 +16,7 @@ const SICK_LIMITS_MS: [f64; 2] = [50.0, 50.0];
 const LONGEST_LIMIT_MS: f64 = 1000.0;
 const TIME_TO_NOTICE: Duration = Duration::from_millis(500);
 /// The limits are for messages up to this size.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 pub struct Window {
     pub fault: Fault,
@@ -25,6 +25,8 @@ pub struct Window {
     pub samples: Vec<Sample>,
     /// For each user, whether their database was active on that server.
     pub is_affected: Vec<bool>,
+    /// Or whether it was active there, but on a disk that the fault spares.
+    pub is_on_sound_disk: Vec<bool>,
     /// Databases with a new epoch: the affected ones, and others.
     pub moved: [usize; 2],
     pub retries: u64,
@@ -96,7 +98,15 @@ impl Window {
                 self.is_affected[it.user.0] && it.intended >= self.struck_at + TIME_TO_NOTICE
             });
             let (all, mark) = (p99s(SICK_LIMITS_MS, &|_| true), mark(others == 0));
-            format!("affected {affected}, all {all}, moved {left}+{others}{mark}")
+            let sound = if self.fault == Fault::Disks {
+                let theirs = p99s(SICK_LIMITS_MS, &|it| {
+                    self.is_on_sound_disk[it.user.0] && it.intended >= self.struck_at
+                });
+                format!("its sound disks {theirs}, ")
+            } else {
+                String::new()
+            };
+            format!("affected {affected}, {sound}all {all}, moved {left}+{others}{mark}")
         };
         let longest = self.waits(|_| true).quantile(1.0);
         let name = self.fault.to_possible_value().unwrap_or_default();

@@ -10,6 +10,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
+use super::faults::{DISKS, Fault};
 use super::network::Host;
 use super::{Options, VICTIM};
 use crate::cluster::Cluster;
@@ -80,6 +81,11 @@ impl Servers {
             config["logins"]["connections_per_address"] = 0.into();
             std::fs::write(&path, config.to_string())?;
             std::fs::create_dir_all(dir.join(format!("node{id}")))?;
+            if id == VICTIM && options.faults.contains(&Fault::Disks) {
+                for disk in 1..=DISKS {
+                    std::fs::create_dir(dir.join(format!("node{id}/disk{disk}")))?;
+                }
+            }
 
             let mut command = host.command(program);
             command.args(["node", "--config"]).arg(&path);
