@@ -12,6 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 from harness import events, mail
+from harness.aliases import AliasLoad
 from harness.case import FaultCase
 from harness.client import Interrupted
 from harness.cluster import CANDOR, PASSWORD
@@ -146,6 +147,7 @@ class NewCluster(Features, FaultCase):
     def test_no_mail_is_lost_and_no_event_is_untrue(self):
         self.start_features()
         self.start_pop3()
+        AliasLoad(self.load, self.load.new_user(0))
         self.upset_and_check()
 
 
@@ -183,4 +185,5 @@ class Roll(Features, Steps, FaultCase):
         self.crash_all(self.active_of(0))
         self.recover()
         self.start_pop3()
+        AliasLoad(self.load, self.load.new_user(0))
         self.upset_and_check()

@@ -50,8 +50,9 @@ class Routes(RolesCase):
         tokens = [None, *map(self.token, ROLES[1:4]), f"Bearer {node.token}"]
         paths = json.loads(node.http("GET", "/v1/openapi.json")[1])["paths"]
         self.assertGreater(len(paths), 50)
+        node.admin("PUT", f"/v1/aliases/{address(1)}", {"account": address(0)})
         for template, operations in paths.items():
-            path = re.sub(r"\{\w+\}", "1", template.replace("{address}", address(0)))
+            path = re.sub(r"\{\w+\}", "1", template.replace("{address}", address(0)).replace("{alias}", address(1)))
             for method in ("GET", "POST", "PUT", "DELETE", "PATCH"):
                 with self.subTest(f"{method} {template}"):
                     self.check(node, method, path, operations.get(method.lower()), tokens)

@@ -22,6 +22,7 @@ pub fn run(input: &[u8]) {
             uses: vec!["\\Junk"],
         }],
         namesakes: &[],
+        aliases: Some(&[]),
         unix_seconds: 1_800_000_000,
         included: &[(
             ScriptName::Personal("self".into()),

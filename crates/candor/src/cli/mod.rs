@@ -1,5 +1,6 @@
 //! The command line.
 
+mod alias;
 mod app_password;
 pub mod archive;
 mod certify;
@@ -178,6 +179,13 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Manage the further addresses of accounts
+    Alias {
+        #[command(subcommand)]
+        command: alias::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Place or release a legal hold, or export the deleted mail that it has kept
     Hold {
         #[command(subcommand)]
@@ -292,6 +300,7 @@ impl Command {
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Alias { command, target } => command.run(&target.client()?).await,
             Self::Hold { command, target } => command.run(&target.client()?).await,
             Self::Expiry { command, target } => expiry::run(&target.client()?, command).await,
             Self::History { options, target } => options.run(&target.client()?, None).await,

@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
+use candor_admin_api::names::rename::NewName;
 use candor_admin_api::transfer::SpecialUses;
 use candor_admin_api::users::{NewPassword, NewQuota, NewUser, User};
 use candor_login::EXTERNAL;
@@ -98,6 +99,11 @@ pub enum Command {
         #[arg(long)]
         same_owner: bool,
     },
+    /// Give an account another name to log in with. Mail for the old one still reaches it
+    #[command(
+        after_help = "Its open sessions end. Its mail, UIDs and passwords stay. It can safely be run twice."
+    )]
+    Rename { address: Address, to: Address },
     /// Delete an account and all its mail, for good
     Delete { address: Address },
 }
@@ -187,6 +193,11 @@ impl Command {
                 at,
                 same_owner,
             } => super::restore::user(client, &address, at, same_owner).await?,
+            Self::Rename { address, to } => {
+                let (path, new) = (["users", address.as_str(), "rename"], NewName { to });
+                client.change(Method::POST, &path, &new).await?;
+                say(format_args!("renamed {address} to {}", new.to));
+            }
             Self::Delete { address } => {
                 let path = ["users", address.as_str()];
                 client.change(Method::DELETE, &path, &()).await?;
@@ -199,11 +210,13 @@ impl Command {
 
 async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<()> {
     let user: User = client.read(&["users", address.as_str()], &()).await?;
-    let database = user.database;
+    let (address, database) = (&user.address, user.database);
+    let first =
+        (user.first_address.as_ref()).map_or(String::new(), |it| format!("\nat first  {it}"));
     match (user.messages, user.bytes) {
         _ if json => say(serde_json::to_string_pretty(&user)?),
         (Some(messages), Some(bytes)) => say(format_args!(
-            "address   {address}\ndatabase  {database}\nmessages  {messages}\n\
+            "address   {address}{first}\ndatabase  {database}\nmessages  {messages}\n\
              size      {}\nquota     {}{}",
             ByteSize(bytes),
             size(user.quota_bytes),

@@ -51,6 +51,9 @@ pub struct Client {
     /// The master user who acts as the account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub master: Option<Box<str>>,
+    /// What the account is called, if it has been renamed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account_name: Option<Box<str>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

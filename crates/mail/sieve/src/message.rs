@@ -21,6 +21,8 @@ pub struct Message<'a> {
     pub recipient: &'a str,
     /// The account's own address.
     pub account: &'a str,
+    /// Those that are known so far, if it may have any.
+    pub aliases: Option<&'a [String]>,
     /// Any of these characters begins a detail.
     pub delimiters: &'a str,
     /// The fields that delivery puts in front.

@@ -18,6 +18,8 @@ const MAX_REFERENCES_BYTES: usize = 900;
 /// Of text in one encoded word, and in one line of base64.
 const WORD_BYTES: usize = 39;
 const LINE_BYTES: usize = 57;
+/// Of the recipients in a header, so many are looked up.
+const MAX_POSSIBLE_ALIASES: usize = 16;
 const RECIPIENT_FIELDS: [&str; 6] = ["to", "cc", "bcc", "resent-to", "resent-cc", "resent-bcc"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +34,11 @@ pub struct Response {
 
 impl Vacation {
     /// Its variables have been expanded, and it has a handle.
-    pub(crate) fn respond(self, message: &Message) -> Result<Option<Response>, Problem> {
+    pub(crate) fn respond(
+        self,
+        message: &Message,
+        possible_aliases: &mut Vec<String>,
+    ) -> Result<Option<Response>, Problem> {
         if self.from.as_deref().is_some_and(|it| mailbox(it).is_none()) {
             return Err(Problem::invalid("the :from of vacation is no address"));
         }
@@ -41,30 +47,47 @@ impl Vacation {
                 .iter()
                 .flat_map(|it| addresses(it.as_bytes())),
         );
+        let known = message.aliases.unwrap_or_default();
         let is_own = |address: &str| {
             let mut own = [message.account, message.recipient]
                 .into_iter()
-                .chain(aliases.iter().map(String::as_str));
+                .chain(aliases.iter().chain(known).map(String::as_str));
             own.any(|it| it.eq_ignore_ascii_case(address))
         };
-        let is_personal = (message.fields())
-            .filter(|field| RECIPIENT_FIELDS.iter().any(|it| field.is(it)))
-            .any(|field| addresses(&field.value()).any(|it| is_own(&it)));
         let Some(to) = mailbox(message.sender).filter(|it| !is_own(it) && !is_program(it)) else {
             return Ok(None);
         };
-        if !is_personal || message.fields().any(|it| forbids_response(&it)) {
+        if message.fields().any(|it| forbids_response(&it)) {
             return Ok(None);
         }
+        let named = || {
+            (message.fields())
+                .filter(|field| RECIPIENT_FIELDS.iter().any(|it| field.is(it)))
+                .flat_map(|field| Vec::from_iter(addresses(&field.value())))
+        };
+        let written_to = named().find(|it| is_own(it));
+        if message.aliases.is_some() {
+            possible_aliases.push(to.clone());
+            if written_to.is_none() {
+                possible_aliases.extend(named().take(MAX_POSSIBLE_ALIASES));
+            }
+        }
+        let Some(written_to) = written_to else {
+            return Ok(None);
+        };
+        // Whoever knows only an alias is not told the account's address.
+        let mut own = known.iter().map(String::as_str).chain([message.recipient]);
+        let alias = own.find(|it| !known.is_empty() && it.eq_ignore_ascii_case(&written_to));
+        let from = alias.and_then(mailbox);
         Ok(Some(Response {
-            message: self.compose(message, &to),
+            message: self.compose(message, from.as_deref().unwrap_or(message.account), &to),
             to,
             handle: self.handle.unwrap_or_default(),
             seconds: (self.seconds.unwrap_or(USUAL_SECONDS)).clamp(MIN_SECONDS, MAX_SECONDS),
         }))
     }
 
-    fn compose(&self, message: &Message, to: &str) -> String {
+    fn compose(&self, message: &Message, usual_from: &str, to: &str) -> String {
         let value = |name| message.fields().find(|it| it.is(name)).map(|it| it.value());
         let subject = self
             .subject
@@ -73,7 +96,7 @@ impl Vacation {
                 Some(subject) => format!("Auto: {}", candor_mime::decode_header(&subject)),
                 None => "Automated reply".into(),
             });
-        let from = self.from.as_deref().unwrap_or(message.account);
+        let from = self.from.as_deref().unwrap_or(usual_from);
         let from = match from.rsplit_once('<') {
             Some((name, rest)) if !name.is_ascii() => {
                 format!("{} <{rest}", header_text(name.trim().trim_matches('"')))

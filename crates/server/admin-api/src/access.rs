@@ -58,7 +58,8 @@ pub(super) async fn list(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<Json<AppPasswords>, ApiError> {
-    let access = read_record(&admin.service, &address.parse()?).await?.access;
+    let address = admin.first_address(&address.parse()?).await?;
+    let access = read_record(&admin.service, &address).await?.access;
     let listed = access
         .app_passwords
         .into_iter()

@@ -51,6 +51,8 @@ pub enum ApiError {
     #[error("{0} exists already")]
     UserExists(Address),
     #[error(transparent)]
+    Name(#[from] crate::names::NameError),
+    #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("database {0} is not online; see `candor status`")]
     Offline(DatabaseId),
@@ -119,6 +121,7 @@ impl IntoResponse for ApiError {
             Self::TokenUnchecked => StatusCode::SERVICE_UNAVAILABLE,
             Self::TokenExists(_) => StatusCode::CONFLICT,
             Self::NoSuchToken => StatusCode::NOT_FOUND,
+            Self::Name(error) => error.status(),
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,

@@ -72,7 +72,8 @@ pub(super) async fn show(
         address.parse()?,
         Query::Retention(RetentionQuery::HeldSince),
     );
-    match admin.service.ask(&address, Operation::Query(query)).await? {
+    let account = admin.first_address(&address).await?;
+    match admin.service.ask(&account, Operation::Query(query)).await? {
         Answer::Retention(RetentionAnswer::HeldSince(since_unix_seconds)) => Ok(Json(Hold {
             address,
             since_unix_seconds,

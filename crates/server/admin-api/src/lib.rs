@@ -22,6 +22,7 @@ pub mod incidents;
 pub mod members;
 mod metrics;
 pub mod moves;
+pub mod names;
 pub mod nodes;
 pub mod old_copies;
 mod operation_metrics;

@@ -5,7 +5,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
-use candor_mail::{Change, Operation, Query, Uses};
+use candor_mail::{Answer, Change, Operation, Query, Refusal, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
@@ -54,7 +54,16 @@ pub(super) async fn call(
             "run `candor upgrade finish` first".into(),
         ));
     }
-    let answer = admin.service.ask(&address.parse()?, operation).await;
+    let name = address.parse()?;
+    let mut answer = admin.service.ask(&name, operation.clone()).await;
+    // These are the answers at an account's new name.
+    if let Err(Refusal::NoSuchAccount) | Ok(Answer::Quarantined(false)) = answer {
+        answer = match admin.first_address(&name).await {
+            Ok(address) if address == name => answer,
+            Ok(address) => admin.service.ask(&address, operation).await,
+            Err(refusal) => Err(refusal),
+        };
+    }
     Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
 }
 

@@ -28,7 +28,7 @@ pub struct UserQuery {
     pub details: Option<bool>,
 }
 
-/// By first database, then by address.
+/// By first database, then by first address.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct UserPage {
@@ -78,22 +78,27 @@ pub(crate) async fn list(
         ))
     });
     let (sample, began) = (sample.transpose()?, Instant::now());
-    let mut page = UserPage {
-        next: query.after,
-        ..UserPage::default()
-    };
+    let (mut page, mut first_addresses) = (UserPage::default(), Vec::new());
+    if let Some(after) = query.after {
+        let renamed = admin.claimed_alias(&after).await?;
+        page.next = Some(renamed.map_or(after, |it| it.account));
+    }
     loop {
         let mut found = accounts_after(admin.host(), page.next).await?;
-        page.next = found.last().cloned();
-        found.retain(|it| {
+        page.next = found.last().map(|it| it.0.clone());
+        found.retain(|(_, it)| {
             sample
                 .as_ref()
                 .is_none_or(|sample| domain_of(it) == domain_of(sample))
         });
-        page.users.extend(found);
+        for (first_address, name) in found {
+            first_addresses.push(first_address);
+            page.users.push(name);
+        }
         if page.users.len() >= limit {
             page.users.truncate(limit);
-            page.next = page.users.last().cloned();
+            first_addresses.truncate(limit);
+            page.next = first_addresses.last().cloned();
             break;
         }
         if page.next.is_none() || sample.is_none() || began.elapsed() > MAX_SCAN_TIME {
@@ -101,20 +106,24 @@ pub(crate) async fn list(
         }
     }
     if query.details.unwrap_or(sample.is_some()) {
-        add_details(&admin, &mut page).await?;
+        add_details(&admin, &mut page, first_addresses).await?;
     }
     Ok(Json(page))
 }
 
-async fn add_details(admin: &Admin, page: &mut UserPage) -> Result<(), Refusal> {
+async fn add_details(
+    admin: &Admin,
+    page: &mut UserPage,
+    first_addresses: Vec<Address>,
+) -> Result<(), Refusal> {
     let unsaved_days;
-    (unsaved_days, page.unanswered) = admin.events.unsaved_logins(&page.users).await;
-    let describe = |(address, unsaved_day): (Address, u32)| async move {
+    (unsaved_days, page.unanswered) = admin.events.unsaved_logins(&first_addresses).await;
+    let describe = |((address, unsaved_day), name): ((Address, u32), Address)| async move {
         let last_login = Events::last_login(&admin.service, &address, unsaved_day);
         let ((record, messages, bytes), last_login) =
             tokio::try_join!(admin.read_with_usage(&address), last_login)?;
         Ok(ListedUser {
-            address,
+            address: name,
             messages,
             bytes,
             quota_bytes: record.account.quota_bytes,
@@ -122,7 +131,8 @@ async fn add_details(admin: &Admin, page: &mut UserPage) -> Result<(), Refusal> 
             last_login,
         })
     };
-    let lookups = stream::iter(page.users.clone().into_iter().zip(unsaved_days)).map(describe);
+    let accounts = first_addresses.into_iter().zip(unsaved_days);
+    let lookups = stream::iter(accounts.zip(page.users.clone())).map(describe);
     let (mut lookups, accounts) = (
         lookups.buffered(MAX_LOOKUPS_AT_ONCE),
         page.accounts.insert(Vec::new()),

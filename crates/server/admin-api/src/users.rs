@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use candor_disk::DatabaseId;
-use candor_login::{Record, Secret, read_record};
+use candor_login::{Meaning, Record, Secret, read_record};
 use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
 use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,9 @@ pub struct NewQuota {
 #[derive(Serialize, Deserialize)]
 pub struct User {
     pub address: Address,
+    /// Of an account that has been renamed. Events, logs and reports of damage go by this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_address: Option<Address>,
     pub database: DatabaseId,
     /// False if the database did not answer. Then all that is known is where the account belongs,
     /// which is just what an operator asks during an outage.
@@ -88,19 +91,23 @@ impl Admin {
         }
     }
 
-    /// False if the account exists already. Then it is left as it is.
-    pub(super) async fn create(
+    /// Whatever has the address already is left as it is, but for an alias of a deleted account.
+    async fn create(
         &self,
+        operator: &Operator,
         address: &Address,
         secret: Secret,
         quota_bytes: Option<u64>,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<(), ApiError> {
         let account = Account {
             password_hash: self.hash(secret).await?,
             quota_bytes,
         };
         let create = Change::CreateAccounts(vec![(address.clone(), account)]);
-        Ok(self.change(address, create).await? != Answer::Created(0))
+        while self.change(address, create.clone()).await? == Answer::Created(0) {
+            self.vacate(operator, address).await?;
+        }
+        Ok(())
     }
 }
 
@@ -116,15 +123,13 @@ fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiE
 
 pub(super) async fn add(
     State(admin): Shared,
+    Extension(operator): Extension<Operator>,
     body: Bytes,
 ) -> Result<(Extension<Subject>, Result<StatusCode, ApiError>), ApiError> {
     let user: NewUser = parse_body(&body)?;
     let secret = secret(user.password, user.password_hash)?;
-    let result = match admin.create(&user.address, secret, user.quota_bytes).await {
-        Ok(true) => Ok(StatusCode::CREATED),
-        Ok(false) => Err(ApiError::UserExists(user.address.clone())),
-        Err(refusal) => Err(refusal.into()),
-    };
+    let created = admin.create(&operator, &user.address, secret, user.quota_bytes);
+    let result = created.await.map(|()| StatusCode::CREATED);
     Ok((Extension(Subject(user.address)), result))
 }
 
@@ -133,21 +138,44 @@ pub(super) async fn show(
     Path(address): Path<String>,
 ) -> Result<Json<User>, ApiError> {
     let address: Address = address.parse()?;
-    let details = admin.read_with_usage(&address);
-    let details = match tokio::time::timeout(SHOW_TIMEOUT, details).await {
-        Ok(Ok(details)) => Some(details),
-        Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
-        _ => None,
-    };
-    Ok(Json(User {
+    let mut user = User {
         database: admin.host().database_of(&address),
-        address,
-        available: details.is_some(),
-        messages: details.as_ref().map(|&(_, messages, _)| messages),
-        bytes: details.as_ref().map(|&(_, _, bytes)| bytes),
-        suspended: details.as_ref().map(|(it, ..)| it.access.is_suspended),
-        quota_bytes: details.and_then(|(it, ..)| it.account.quota_bytes),
-    }))
+        address: address.clone(),
+        first_address: None,
+        available: false,
+        messages: None,
+        bytes: None,
+        suspended: None,
+        quota_bytes: None,
+    };
+    match tokio::time::timeout(SHOW_TIMEOUT, fill_in(&admin, &mut user)).await {
+        Ok(Err(ApiError::Refused(refusal))) if refusal.is_temporary() => {}
+        Ok(result) => result?,
+        Err(_) => {}
+    }
+    user.database = (admin.host()).database_of(user.first_address.as_ref().unwrap_or(&address));
+    Ok(Json(user))
+}
+
+async fn fill_in(admin: &Admin, user: &mut User) -> Result<(), ApiError> {
+    user.first_address = admin
+        .claimed_alias(&user.address)
+        .await?
+        .map(|it| it.account);
+    let account = match admin.meaning(&user.address).await? {
+        Meaning::FirstAddress(account) => account,
+        _ => admin.renamed_to(&user.address).await?,
+    };
+    let usage = (admin.service).ask(&account.first_address, Operation::Query(Query::Usage));
+    let Answer::Usage { messages, bytes } = usage.await? else {
+        return Err(Refusal::Unavailable.into());
+    };
+    (user.available, user.messages, user.bytes) = (true, Some(messages), Some(bytes));
+    user.suspended = Some(account.profile.access.is_suspended);
+    user.quota_bytes = account.profile.account.quota_bytes;
+    user.address = account.name().clone();
+    user.first_address = Some(account.first_address).filter(|it| *it != user.address);
+    Ok(())
 }
 
 pub(super) async fn set_password(
@@ -176,24 +204,30 @@ pub(super) async fn delete(
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    let result = edit(&admin, operator, &address, Change::DeleteAccount).await;
+    let result = edit_by_name(&admin, &operator, address.parse()?, Change::DeleteAccount).await;
     // An earlier try may have deleted it without hearing so.
     if let Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) = result {
-        admin.events.erase(&address.parse()?);
+        admin.events.erase(&match result {
+            Ok(ref first_address) => first_address.clone(),
+            Err(_) => admin.first_address(&address.parse()?).await?,
+        });
     }
-    result
+    result.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// Only the role that deletes accounts may bring back a deleted one, or its mail.
 pub(super) async fn restore(
     State(admin): Shared,
     Extension(Holder { role, .. }): Extension<Holder>,
+    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<Json<UserRestored>, ApiError> {
+    let name = address.parse()?;
+    let address = admin.first_address(&name).await?;
     if role < Role::Admin {
         let RestoreUser { same_owner, .. } = parse_body(&body)?;
-        match read_record(&admin.service, &address.parse()?).await {
+        match read_record(&admin.service, &address).await {
             Ok(_) if !same_owner => {}
             Ok(_) | Err(Refusal::NoSuchAccount) => {
                 let (needed, held) = (Role::Admin.name(), role.name());
@@ -202,22 +236,44 @@ pub(super) async fn restore(
             Err(refusal) => return Err(refusal.into()),
         }
     }
-    user_restore::run(State(admin), Path(address), body).await
+    let restored = user_restore::run(State(admin.clone()), Path(address.to_string()), body).await?;
+    if address != name && role >= Role::Admin {
+        admin.give_name_back(&operator, &name).await?;
+    }
+    Ok(restored)
 }
 
 /// For a change that overwrites or destroys, and so must not be sent once its operator has gone.
 pub(super) async fn edit(
     admin: &Admin,
-    mut operator: Operator,
+    operator: Operator,
     address: &str,
     change: Change,
 ) -> Result<StatusCode, ApiError> {
+    edit_by_name(admin, &operator, address.parse()?, change).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Gives the account's first address.
+async fn edit_by_name(
+    admin: &Admin,
+    operator: &Operator,
+    name: Address,
+    change: Change,
+) -> Result<Address, ApiError> {
     let request = Request {
-        account: address.parse()?,
+        account: name.clone(),
         incarnation: None,
-        operation: Operation::Change(change),
+        operation: Operation::Change(change.clone()),
         watch: None,
     };
-    admin.service.call_for(request, &mut operator).await?;
-    Ok(StatusCode::NO_CONTENT)
+    match admin.send_for(operator, request).await {
+        Err(Refusal::NoSuchAccount) => {}
+        result => return Ok(result.map(|()| name)?),
+    }
+    let account = admin.renamed_to(&name).await?;
+    admin
+        .send_for(operator, crate::names::request_for(&account, change))
+        .await?;
+    Ok(account.first_address)
 }

@@ -6,6 +6,7 @@
 
 mod authorities;
 mod gate;
+mod names;
 pub mod passwd_file;
 mod passwords;
 mod peers;
@@ -19,6 +20,7 @@ use candor_protocol::MailService;
 
 pub use authorities::Authorities;
 pub use gate::{Gate, Master, Visitor};
+pub use names::{Meaning, NamedAccount};
 pub use passwords::{Passwords, Undecided, Verdict};
 pub use peers::start_keepers;
 pub use pool::Rank;

@@ -21,7 +21,7 @@ pub(crate) const MAX_SEED: u64 = 3 << 30;
 /// So many ids are skipped if the count of the folders that an account has ever had is lost.
 pub(crate) const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
 
-/// Returns how many did not exist.
+/// Returns how many addresses had neither an account nor an alias.
 pub(crate) fn create(
     pages: &mut dyn WritePages,
     new: &[(Address, Account)],
@@ -44,7 +44,7 @@ pub(crate) fn create(
     let inbox = next_inbox(pages, now)?;
     let mut created = 0;
     for (address, account) in new {
-        if directory::find(pages, address)?.is_none() {
+        if directory::find_any(pages, address)?.is_none() {
             let mut listing = Listing {
                 namespace: Default::default(),
                 account: account.clone(),
@@ -60,6 +60,8 @@ pub(crate) fn create(
                 keeps_up_with_epochs: former::keeps_up_with_epochs(pages, address)?,
                 arrival: Default::default(),
                 is_partial: false,
+                alias: None,
+                naming: Default::default(),
                 validity_stamp: Some(now.timeline),
             };
             if let Some(last) = former::take_last_validity(pages, address)? {

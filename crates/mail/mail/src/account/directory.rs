@@ -1,4 +1,4 @@
-//! The database's accounts, by address.
+//! The database's accounts and aliases, by address. One key holds either, so no address is ever both.
 
 use std::ops::Bound;
 
@@ -62,7 +62,7 @@ pub(crate) fn check_incarnation(
     };
     let listing = require(pages, &request.account)?;
     match listing.incarnation(timeline) {
-        current if current == meant => Ok(Some(listing)),
+        current if current == meant || current.without_login() == meant => Ok(Some(listing)),
         current if current.timeline != meant.timeline => Err(Refusal::NewTimeline.into()),
         current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
         _ if listing.access.is_suspended => Err(Refusal::Suspended.into()),
@@ -70,7 +70,12 @@ pub(crate) fn check_incarnation(
     }
 }
 
+/// Only an account's.
 pub(crate) fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Listing>> {
+    Ok(find_any(pages, address)?.filter(|it| it.alias.is_none()))
+}
+
+pub(crate) fn find_any(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Listing>> {
     records::get(pages, TREE, key(address))
 }
 
@@ -92,18 +97,40 @@ pub(crate) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result
     list_where(pages, after, is_own)
 }
 
+/// Only accounts.
 pub(crate) fn list_where(
     pages: &mut dyn ReadPages,
     after: Option<&Address>,
     is_wanted: impl Fn(&Address) -> bool,
 ) -> Result<Vec<Address>> {
+    pick(pages, after, |address, listing| {
+        (listing.alias.is_none() && is_wanted(&address)).then_some(address)
+    })
+}
+
+/// Like [`list`], with the aliases.
+pub(crate) fn list_taken(
+    pages: &mut dyn ReadPages,
+    after: Option<&Address>,
+) -> Result<Vec<Address>> {
+    let is_own = crate::handover::table::own_accounts(pages)?;
+    pick(pages, after, |address, _| Some(address).filter(&is_own))
+}
+
+/// What `choose` makes of the next few listings that it takes.
+pub(crate) fn pick<T>(
+    pages: &mut dyn ReadPages,
+    after: Option<&Address>,
+    choose: impl Fn(Address, Listing) -> Option<T>,
+) -> Result<Vec<T>> {
     let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
     let range = KeyRange::new((start, Bound::Unbounded));
     let (mut cursor, mut found) = (TREE.forward(range), Vec::new());
     while found.len() < MAX_LISTED_ACCOUNTS
-        && let Some((key, _)) = cursor.next(pages)?
+        && let Some((key, value)) = cursor.next(pages)?
     {
-        found.extend(Some(parse_key(key)?).filter(&is_wanted));
+        let (address, listing) = parse(key, value)?;
+        found.extend(choose(address, listing));
     }
     Ok(found)
 }

@@ -8,13 +8,13 @@ use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{Former, LastValidity, Life, Listing, Spent, records};
-use crate::{Access, Account, Address, Incarnation, Revival, UidValidity};
+use crate::schema::{Former, LastValidity, Listing, Spent, records};
+use crate::{Access, Account, AccountId, Address, Incarnation, Revival, UidValidity};
 
 /// With this limit the record never spills.
 pub(crate) const MAX_LINE: usize = 16;
 
-impl Life {
+impl AccountId {
     fn of(listing: &Listing) -> Self {
         Self {
             inbox: listing.inbox,
@@ -24,7 +24,7 @@ impl Life {
 }
 
 impl Former {
-    fn has(&self, account: &Life) -> bool {
+    fn has(&self, account: &AccountId) -> bool {
         self.line.contains(account)
     }
 }
@@ -44,6 +44,11 @@ fn put(pages: &mut dyn WritePages, address: &Address, former: &Former) -> Result
 
 pub(crate) fn spent(pages: &mut dyn ReadPages, address: &Address) -> Result<Spent> {
     Ok(find(pages, address)?.map(|it| it.spent).unwrap_or_default())
+}
+
+/// The account that was last deleted at the address, and those that restores made of it.
+pub(crate) fn line(pages: &mut dyn ReadPages, address: &Address) -> Result<Vec<AccountId>> {
+    Ok(find(pages, address)?.map(|it| it.line).unwrap_or_default())
 }
 
 /// No new account waits for a damaged page here.
@@ -78,7 +83,7 @@ pub(crate) fn remember(
     let (mut line, mut spent) = find(pages, address)?
         .map(|it| (it.line, it.spent))
         .unwrap_or_default();
-    let ended = Life::of(&listing);
+    let ended = AccountId::of(&listing);
     if !line.contains(&ended) {
         line = vec![ended];
     }
@@ -88,6 +93,7 @@ pub(crate) fn remember(
         account: listing.account,
         access: listing.access,
         spent,
+        had_aliases: listing.naming.has_aliases,
         keeps_up_with_epochs: listing.keeps_up_with_epochs,
         last_validity: listing
             .arrival
@@ -109,12 +115,12 @@ pub(crate) fn revive(
     now: Time,
 ) -> Result<Revival> {
     let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
-    let was = Life {
+    let was = AccountId {
         inbox: was.inbox,
         created_in: was.created_in,
     };
-    let is_in_line = |account: &Life| former.as_ref().is_some_and(|it| it.has(account));
-    match present.as_ref().map(Life::of) {
+    let is_in_line = |account: &AccountId| former.as_ref().is_some_and(|it| it.has(account));
+    match present.as_ref().map(AccountId::of) {
         Some(it) if it == was => return Ok(Revival::NeverDeleted),
         Some(it) if is_in_line(&it) && is_in_line(&was) => return Ok(Revival::MadeBefore),
         Some(_) => return Ok(Revival::Taken),
@@ -129,6 +135,7 @@ pub(crate) fn revive(
         other => Former {
             line: vec![was],
             last_validity: None,
+            had_aliases: false,
             account: locked.clone(),
             access: suspended.clone(),
             keeps_up_with_epochs: other.as_ref().is_some_and(|it| it.keeps_up_with_epochs),
@@ -148,6 +155,10 @@ pub(crate) fn revive(
             has_active_script: false,
             ..access
         },
+        naming: crate::Naming {
+            has_aliases: former.had_aliases,
+            ..Default::default()
+        },
         ..directory::require(pages, address)?
     };
     directory::put(pages, address, &listing)?;
@@ -155,6 +166,6 @@ pub(crate) fn revive(
         former.line.remove(1);
     }
     former.last_validity = None;
-    former.line.push(Life::of(&listing));
+    former.line.push(AccountId::of(&listing));
     put(pages, address, &former).map(|()| revival)
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod accounts;
+pub(crate) mod aliases;
 pub(crate) mod directory;
 pub(crate) mod disk_space;
 pub(crate) mod doubt;

@@ -1,20 +1,28 @@
 //! An account's Sieve scripts.
 
 use bytes::Bytes;
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, directory, disk_space, limits};
+use crate::account::{accounts, aliases, directory, disk_space, limits};
 use crate::job::{Result, Stop};
 use crate::schema::{keys, records};
 use crate::{
-    Address, Answer, MAX_SCRIPT_BYTES, MAX_SCRIPT_NAME_BYTES, MAX_SCRIPTS, ScriptEdit,
+    AccountId, Address, Answer, MAX_SCRIPT_BYTES, MAX_SCRIPT_NAME_BYTES, MAX_SCRIPTS, ScriptEdit,
     ScriptRefusal, Scripts,
 };
 
 /// Of an account with neither a quota nor an active script, it reads only the listing.
-pub(crate) fn recipient(pages: &mut dyn ReadPages, address: &Address) -> Result<Answer> {
-    let listing = directory::require(pages, address)?;
+pub(crate) fn recipient(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    behind: Option<AccountId>,
+    timeline: Epoch,
+) -> Result<Answer> {
+    let listing = aliases::look_up(pages, address, behind, timeline)?;
+    if let Some(alias) = listing.alias {
+        return Ok(Answer::Alias(alias));
+    }
     let (mut quota, mut script) = (None, None);
     // Beside a long change the usage is not known, and the delivery itself finds out about room.
     if listing.account.quota_bytes.is_some()
@@ -33,6 +41,17 @@ pub(crate) fn recipient(pages: &mut dyn ReadPages, address: &Address) -> Result<
                 &keys::script(&name),
             )?);
         }
+    }
+    if behind.is_some() || listing.naming.has_aliases {
+        return Ok(Answer::NamedRecipient {
+            quota,
+            script,
+            identity: Box::new((
+                listing.incarnation(timeline).without_login(),
+                listing.naming.name,
+            )),
+            namespace: listing.namespace,
+        });
     }
     Ok(Answer::Recipient {
         quota,

@@ -157,6 +157,8 @@ pub enum Change {
     },
     /// Each names its answer. From level 4 on.
     Retention(RetentionChange),
+    /// From level 4 on.
+    EditNames(NameEdit),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -190,6 +192,7 @@ impl Change {
             | Self::GiveUp { .. }
             | Self::GiveUpHidden(_)
             | Self::SetNamespace(_)
+            | Self::EditNames(NameEdit::SwapAlias { .. } | NameEdit::SetName { .. })
             | Self::Expunge { .. } => true,
             // The other steps touch only a closed folder, in which nobody else can save anything.
             Self::Transfer { step, .. } => {
@@ -204,6 +207,7 @@ impl Change {
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
             | Self::Handover(..)
+            | Self::EditNames(NameEdit::ExpectAliases)
             | Self::ConfirmAccounts
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }

@@ -16,7 +16,7 @@ pub const MAX_LISTED_ACCOUNTS: usize = 1000;
 /// It reads accounts whether or not the database serves their slots. Each names its [`Exported`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Export {
-    /// `Addresses`: the next few that have an account, or else that remember a deleted one.
+    /// `Addresses`: the next few that have an account or an alias, or else that remember a deleted one.
     Addresses {
         slots: Vec<SlotRange>,
         of_deleted: bool,
@@ -31,6 +31,11 @@ pub enum Export {
     /// `Served`: the next few accounts of the first of these slots. Unlike the others, it is
     /// refused unless the database serves the very first.
     Served {
+        slots: SlotRange,
+        after: Option<Address>,
+    },
+    /// `Directory`: like `Served`, with the aliases and the new names. From level 4 on.
+    Directory {
         slots: SlotRange,
         after: Option<Address>,
     },
@@ -54,6 +59,10 @@ pub enum Exported {
     /// Of the slots up to `last_slot`. They have no more, if these are under [`MAX_LISTED_ACCOUNTS`].
     Served {
         found: Vec<Address>,
+        last_slot: u16,
+    },
+    Directory {
+        found: Vec<(Address, super::AddressUse)>,
         last_slot: u16,
     },
 }
@@ -137,6 +146,9 @@ impl Exported {
             Self::Addresses { found, .. } | Self::Served { found, .. } => {
                 found.iter().map(|it| it.as_str().len()).sum()
             }
+            Self::Directory { found, .. } => (found.iter())
+                .map(|it| size_of_val(it) + it.0.as_str().len())
+                .sum(),
             Self::UsedIds(_) => 0,
         }
     }

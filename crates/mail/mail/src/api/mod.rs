@@ -2,6 +2,7 @@
 
 mod access;
 mod address;
+mod aliases;
 mod batch;
 mod change;
 mod filters;
@@ -22,6 +23,7 @@ mod values;
 
 pub use access::*;
 pub use address::*;
+pub use aliases::*;
 pub use batch::*;
 pub use candor_pack::{Block, Packed};
 pub use change::*;

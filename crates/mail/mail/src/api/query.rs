@@ -18,7 +18,7 @@ pub enum Query {
     Usage,
     /// `Quota`. Of an account that has none, it reads nothing of the mailbox.
     Quota,
-    /// `Accounts`: the next few of the database, in order. None means the end.
+    /// `Accounts`: the next few of the database, and its aliases, in order. None means the end.
     Accounts { after: Option<Address> },
     /// `Done`, or the refusal `AccountsInDoubt`.
     AccountsConfirmed,
@@ -64,7 +64,8 @@ pub enum Query {
     Origins { names: Vec<String> },
     /// `Messages`, from that UID on and without structure or content, even of a closed folder.
     Inventory { folder: FolderId, from: Uid },
-    /// `Recipient`. Of an account with no quota and no active script, it reads nothing of the mailbox.
+    /// `Recipient`, or from level 4 on `NamedRecipient` or `Alias`. Of an account with no quota and no
+    /// active script, it reads nothing of the mailbox.
     Recipient,
     /// `StandIns`, for the folders of that timeline.
     StandIns { timeline: candor_store::Epoch },
@@ -124,4 +125,9 @@ pub enum Query {
     SaveDates { folder: FolderId, uids: UidSet },
     /// `Retention`. From level 4 on.
     Retention(RetentionQuery),
+    /// `Profile` or `Alias`. With an id, only the `Profile` of the account to which an alias with
+    /// that id leads. It reads nothing of the mailbox. From level 4 on.
+    Profile(Option<AccountId>),
+    /// `NamedRecipient`, of the account to which an alias with that id leads. From level 4 on.
+    RecipientOfAlias(AccountId),
 }

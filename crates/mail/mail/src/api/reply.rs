@@ -113,6 +113,16 @@ pub enum Answer {
         next: Option<Uid>,
     },
     Retention(RetentionAnswer),
+    Alias(Alias),
+    Profile(Box<Profile>),
+    /// Like `Recipient`, of an account that may have aliases.
+    NamedRecipient {
+        quota: Option<Quota>,
+        script: Option<Bytes>,
+        namespace: Namespace,
+        /// With its name, if it has been renamed.
+        identity: Box<(Incarnation, Option<Address>)>,
+    },
 }
 
 /// What has become of an account that existed at some time.

@@ -34,6 +34,10 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
         Answer::Content(content) => content.bytes.len(),
         Answer::Script(Ok(source))
+        | Answer::NamedRecipient {
+            script: Some(source),
+            ..
+        }
         | Answer::Recipient {
             script: Some(source),
             ..

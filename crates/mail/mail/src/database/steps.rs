@@ -75,6 +75,8 @@ impl Database {
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
         if job.share == Share::ToAsk
             && !operation.controls_access()
+            // An operator needs this first, to control a renamed account's access.
+            && !matches!(operation, Operation::Query(crate::Query::Profile(Some(_))))
             && !(self.shares).admits(id, account.key(), job.claim(), now.monotonic)
         {
             return None;

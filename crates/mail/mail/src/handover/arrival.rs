@@ -47,6 +47,8 @@ impl Listing {
             legal_hold: _,
             oldest_arrivals: _,
             is_partial: _,
+            alias: _,
+            naming: _,
             validity_stamp: _,
             validity_shift: _,
             keeps_up_with_epochs: _,

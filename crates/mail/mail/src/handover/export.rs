@@ -38,9 +38,10 @@ impl Unversioned {
         let rows = match &mut self.answer {
             Exported::Outline { rows, .. } => Vec::from_iter(rows),
             Exported::Rows(rows) => rows.iter_mut().flatten().collect(),
-            Exported::Addresses { .. } | Exported::UsedIds(_) | Exported::Served { .. } => {
-                Vec::new()
-            }
+            Exported::Addresses { .. }
+            | Exported::UsedIds(_)
+            | Exported::Served { .. }
+            | Exported::Directory { .. } => Vec::new(),
         };
         for ((_, version), pages) in rows.into_iter().zip(self.pages) {
             for Lsn { epoch, position } in pages.into_iter().map(&version_of) {
@@ -71,7 +72,24 @@ pub(crate) fn query(pages: &mut dyn ReadPages, export: &Export, now: Time) -> Re
             Some(tree) => rows(pages, tree, keys, &mut outside)?,
             None => vec![None; keys.len().min(MAX_COPIED_ROWS)],
         }),
-        Export::Served { slots, after } => served(pages, *slots, after.as_ref())?,
+        Export::Served { slots, after } => {
+            let slots = served(pages, *slots)?;
+            Exported::Served {
+                found: directory::list_where(pages, after.as_ref(), |it| {
+                    slots.contains(it.slot())
+                })?,
+                last_slot: slots.last,
+            }
+        }
+        Export::Directory { slots, after } => {
+            let slots = served(pages, *slots)?;
+            Exported::Directory {
+                found: directory::pick(pages, after.as_ref(), |address, listing| {
+                    (slots.contains(address.slot())).then(|| (address, listing.into_use()))
+                })?,
+                last_slot: slots.last,
+            }
+        }
         Export::UsedIds => Exported::UsedIds(UsedIds {
             highest: FolderId(highest_shown(pages, now)?),
             forgotten: graveyard::highest_forgotten(pages)?,
@@ -112,11 +130,8 @@ fn addresses(
     Ok(Exported::Addresses { found, next })
 }
 
-fn served(
-    pages: &mut dyn ReadPages,
-    mut slots: SlotRange,
-    after: Option<&Address>,
-) -> Result<Exported> {
+/// As many of the slots as the database serves, from the first on.
+fn served(pages: &mut dyn ReadPages, mut slots: SlotRange) -> Result<SlotRange> {
     if let Some(table) = super::table::read(pages)? {
         let Some((own, _)) = table.within(slots).take_while(|it| it.1.is_own()).last() else {
             let (slots, state) = table.find(Slot(slots.first));
@@ -125,16 +140,14 @@ fn served(
         };
         slots.last = own.last;
     }
-    Ok(Exported::Served {
-        found: directory::list_where(pages, after, |it| slots.contains(it.slot()))?,
-        last_slot: slots.last,
-    })
+    Ok(slots)
 }
 
 fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<AccountHead> {
     let mut former =
         records::get::<Former>(pages, graveyard::TREE, &graveyard::former_key(address))?;
-    let listing = directory::find(pages, address)?;
+    let mut listing = directory::find_any(pages, address)?;
+    let alias = listing.take_if(|it| it.alias.is_some());
     if let Some(former) = former.as_mut().filter(|_| listing.is_none())
         && level::allows(pages, super::LEVEL_OF_OWN_LIFTS)?
     {
@@ -148,6 +161,7 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
         });
     }
     let mut head = AccountHead {
+        listing: alias.as_ref().map(encoded),
         former: former.as_ref().map(encoded),
         timeline: now.timeline,
         skips: now.skips,

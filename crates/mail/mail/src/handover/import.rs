@@ -105,6 +105,9 @@ fn adopt(
     let Some(mut listing) = listing else {
         return Ok(());
     };
+    if listing.alias.is_some() {
+        return directory::put(pages, address, &listing);
+    }
     let served_seconds = expiry::served_seconds(pages, now)?;
     listing.arrive(head, timeline, skips, served_seconds);
     listing.arrival.lifts_from_own_timeline = level::allows(pages, LEVEL_OF_OWN_LIFTS)?;

@@ -4,7 +4,7 @@ use candor_store::WritePages;
 
 use super::{add_each, store_each};
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, directory, doubt, former, stamping};
+use crate::account::{accounts, aliases, directory, doubt, former, stamping};
 use crate::folder::conversion;
 use crate::job::{Result, Stride, Time};
 use crate::message::uploads;
@@ -67,7 +67,11 @@ pub(super) fn apply(
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
         Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
-        Change::DeleteAccount => accounts::delete(pages, address, now, is_quarantined)?,
+        Change::DeleteAccount => {
+            aliases::check_deletion(pages, &call.request)?;
+            accounts::delete(pages, address, now, is_quarantined)?
+        }
+        Change::EditNames(edit) => aliases::edit(pages, address, edit)?,
         Change::ReviveAccount { was, locked } => {
             let revival = former::revive(pages, address, (*was, locked), now)?;
             return Ok(Some(Answer::Revival(revival)));

@@ -4,7 +4,7 @@ use candor_store::{Epoch, ReadPages};
 
 use super::replies::reply;
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, directory, doubt, scripts};
+use crate::account::{accounts, aliases, directory, doubt, scripts};
 use crate::folder::marks::Mark;
 use crate::folder::{conversion, marks};
 use crate::job::{Result, Stop};
@@ -58,9 +58,11 @@ pub(crate) fn query(
         Query::Retention(it) => Answer::Retention(crate::retention::query(pages, address, it)?),
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
         Query::Recipient => {
-            let recipient = scripts::recipient(pages, address);
+            let recipient = scripts::recipient(pages, address, None, timeline);
             doubt::unless_in_doubt(pages, timeline, recipient)?
         }
+        &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
+        &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
         Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
             true => Answer::Done,
             false => return Err(Refusal::AccountsInDoubt.into()),
@@ -75,7 +77,9 @@ pub(crate) fn query(
             let source = open(pages)?.script(pages, name)?;
             Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
         }
-        Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::Accounts { after } => {
+            Answer::Accounts(directory::list_taken(pages, after.as_ref())?)
+        }
         Query::DueRedirects {
             unix_seconds,
             after,

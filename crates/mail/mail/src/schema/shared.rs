@@ -6,9 +6,10 @@ use super::Spent;
 use super::records::Record;
 use super::tagged::{fields, record, variants};
 use crate::{Access, Account, Address, AppPassword, FolderId, Namespace, Owner};
+use crate::{AccountId, Alias, Naming};
 
 record! {
-    /// An account, in the directory.
+    /// An account or an alias, in the directory.
     struct Listing {
         1 => account: Account,
         /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
@@ -27,6 +28,10 @@ record! {
         32 => is_partial: bool,
         /// Level 3. Its address has had an account of level 1. See `validity`.
         33 => keeps_up_with_epochs: bool,
+        /// Level 4. Then the address has no account, and nothing else of this listing counts.
+        50 => alias: Option<Alias>,
+        /// Level 4.
+        51 => naming: Naming,
         10 => namespace: Namespace,
         /// The root of its second tree, from level 3 on. See `summaries`.
         20 => summaries: Option<PageId>,
@@ -56,7 +61,7 @@ record! {
     /// What an address remembers of the account that was last deleted there.
     struct Former {
         /// That account, and those that restores made of it. They had one owner.
-        1 => line: Vec<Life>,
+        1 => line: Vec<AccountId>,
         2 => account: Account,
         3 => access: Access,
         /// By any account of this address.
@@ -65,6 +70,8 @@ record! {
         33 => keeps_up_with_epochs: bool,
         /// Level 4. Only while an address that has moved has no account.
         34 => last_validity: Option<LastValidity>,
+        /// Level 4. They lead again to an account that a restore makes of it.
+        50 => had_aliases: bool,
     }
 
     /// The next account goes on from this. Its database's own count follows other timelines.
@@ -75,17 +82,12 @@ record! {
         2 => stamp: Epoch,
         3 => own_timeline: Epoch,
     }
-
-    /// An account that a new timeline has undone may have had the same id as another's. But no two
-    /// that were created in the same timeline have.
-    #[derive(Clone, Copy, PartialEq)]
-    struct Life {
-        1 => inbox: FolderId,
-        2 => created_in: Epoch,
-    }
 }
 
 fields!(Account { 1 => password_hash, 2 => quota_bytes });
+fields!(AccountId { 1 => inbox, 2 => created_in });
+fields!(Alias { 1 => account, 2 => id, 3 => claimed_at });
+fields!(Naming { 1 => has_aliases, 2 => name, 3 => version });
 fields!(Access { 1 => is_suspended, 2 => app_passwords, 3 => has_active_script });
 fields!(AppPassword { 1 => name, 2 => digest, 3 => created_unix_seconds });
 

@@ -214,7 +214,7 @@ fn the_largest_record_of_an_address_does_not_spill() {
         digest: [0xff; 32],
         created_unix_seconds: u64::MAX,
     };
-    let life = Life {
+    let life = AccountId {
         inbox: FolderId(u32::MAX),
         created_in: Epoch(u32::MAX),
     };
@@ -222,6 +222,7 @@ fn the_largest_record_of_an_address_does_not_spill() {
     (0..1000).for_each(|it| spent.insert(UidValidity(u32::MAX - it)));
     let former = Former {
         last_validity: None,
+        had_aliases: true,
         keeps_up_with_epochs: true,
         line: vec![life; crate::account::former::MAX_LINE],
         account: Account {

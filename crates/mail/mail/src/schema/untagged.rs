@@ -174,6 +174,8 @@ layouts! {
             keeps_up_with_epochs: false,
             arrival: Default::default(),
             is_partial: false,
+            alias: None,
+            naming: Default::default(),
             validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
             namespace: crate::Namespace::PLAIN,
         }
@@ -187,9 +189,10 @@ layouts! {
     };
     Former = |from| Self {
         last_validity: None,
+        had_aliases: false,
         line: from.list(|from| {
             let (inbox, created_in, _until): (_, _, u32) = from.take()?;
-            Ok(Life { inbox: FolderId(inbox), created_in: Epoch(created_in) })
+            Ok(crate::AccountId { inbox: FolderId(inbox), created_in: Epoch(created_in) })
         })?,
         account: from.account()?,
         access: from.access()?,

@@ -1,5 +1,6 @@
 mod access;
 mod accounts;
+mod aliases;
 mod batches;
 mod beside;
 mod bulk_costs;

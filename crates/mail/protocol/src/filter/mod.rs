@@ -11,6 +11,7 @@ mod compiled;
 mod duplicates;
 mod including;
 mod outbox;
+mod own_addresses;
 mod relay;
 mod responses;
 mod sending;
@@ -45,8 +46,6 @@ pub(crate) use upload::{check_upload, offered_extensions};
 const INLINE_FUEL: usize = 200_000;
 /// Of the header, or of the whole message if the script needs its body.
 const INLINE_BYTES: usize = 64 << 10;
-/// Of addresses that may be another account's, and of the names in each. The rest count as a loop.
-const MAX_LOOKUPS: usize = 4;
 const MAX_FUEL: usize = 50_000_000;
 /// What a string takes beside its text.
 const STRING_BYTES: usize = 48;
@@ -77,6 +76,10 @@ pub struct Settings {
 /// One message to one recipient.
 pub(crate) struct Filtering {
     pub account: Address,
+    /// It differs once the account has been renamed.
+    pub own_address: Address,
+    /// `None` if the account has no alias.
+    pub known_aliases: Option<Vec<String>>,
     pub sender: String,
     pub recipient: String,
     pub delimiters: String,
@@ -122,6 +125,7 @@ struct Facts {
     folders: Arc<[Folder]>,
     unix_seconds: u64,
     namesakes: Vec<String>,
+    aliases: Option<Vec<String>>,
     duplicates: Vec<String>,
 }
 
@@ -161,6 +165,7 @@ impl Filtering {
         let facts = Facts {
             folders,
             unix_seconds,
+            aliases: self.known_aliases.clone(),
             ..Facts::default()
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
@@ -256,7 +261,7 @@ impl Filtering {
         mut facts: Facts,
         duplicates: &mut Duplicates,
     ) -> Result<Option<Result<Outcome, Error>>, Refusal> {
-        let mut knows_namesakes = false;
+        let (mut knows_namesakes, mut knows_aliases) = (false, false);
         loop {
             let mut result = self.run(settings, script, content, &facts).await?;
             let Some(Ok(outcome)) = &mut result else {
@@ -273,6 +278,16 @@ impl Filtering {
                 facts.duplicates.clone_from(&duplicates.found);
                 continue;
             }
+            if let Some(known) = &mut facts.aliases
+                && !outcome.possible_aliases.is_empty()
+                && !std::mem::replace(&mut knows_aliases, true)
+            {
+                let found = self.aliases_among(service, &outcome.possible_aliases).await;
+                if !found.is_empty() {
+                    known.extend(found);
+                    continue;
+                }
+            }
             if !outcome.has_loop || std::mem::replace(&mut knows_namesakes, true) {
                 return Ok(result);
             }
@@ -281,40 +296,6 @@ impl Filtering {
                 return Ok(result);
             }
         }
-    }
-
-    /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.
-    async fn namesakes(
-        &self,
-        service: &impl MailService,
-        content: &Content,
-    ) -> Result<Vec<String>, Refusal> {
-        let message = Message {
-            recipient: &self.recipient,
-            account: self.account.as_str(),
-            delimiters: &self.delimiters,
-            content: &content.kept[..content.kept.len().min(INLINE_BYTES)],
-            ..Message::default()
-        };
-        let own_bytes = message.account.rfind('@').unwrap_or_default();
-        let mut namesakes = Vec::new();
-        for address in Vec::from_iter(message.earlier_deliveries().take(MAX_LOOKUPS)) {
-            let (local, domain) = address.rsplit_once('@').unwrap_or_default();
-            let cuts = local.match_indices(|it| self.delimiters.contains(it));
-            let ends = cuts.map(|it| it.0).chain([local.len()]);
-            for end in Vec::from_iter(ends.filter(|&it| it > own_bytes).take(MAX_LOOKUPS)) {
-                let name = format!("{}@{domain}", &local[..end]).parse().ok();
-                let Some(name) = name.filter(|it| *it != self.account) else {
-                    continue;
-                };
-                match service.ask(&name, Operation::Query(Query::Recipient)).await {
-                    Ok(_) => namesakes.push(address.clone()),
-                    Err(refusal) if refusal.is_temporary() => return Err(refusal),
-                    Err(_) => {}
-                }
-            }
-        }
-        Ok(namesakes)
     }
 
     /// `None` if the script could not be run.
@@ -342,7 +323,8 @@ impl Filtering {
             let message = Message {
                 sender: &filtering.sender,
                 recipient: &filtering.recipient,
-                account: filtering.account.as_str(),
+                account: filtering.own_address.as_str(),
+                aliases: facts.aliases.as_deref(),
                 delimiters: &filtering.delimiters,
                 trace: &filtering.trace,
                 content: &kept,

@@ -67,9 +67,9 @@ impl Budget {
         Claimant {
             budget: self,
             holder: match target.incarnation {
-                Some(_) => Holder::SessionsOf(target.account.clone()),
-                None if is_shared => Holder::MailAlsoForOthers(target.account.clone()),
-                None => Holder::MailFor(target.account.clone()),
+                Some(it) if it.is_of_login() => Holder::SessionsOf(target.account.clone()),
+                _ if is_shared => Holder::MailAlsoForOthers(target.account.clone()),
+                _ => Holder::MailFor(target.account.clone()),
             },
         }
     }

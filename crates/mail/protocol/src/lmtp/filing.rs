@@ -8,6 +8,7 @@ use candor_mail::{Operation, Refusal};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
+use super::recipient::Recipient;
 use super::recording::Fate;
 use crate::MailService;
 use crate::filter::{Filtering, Settings, Transcript, Verdict};
@@ -21,6 +22,7 @@ const LATER_CHANGES_TIMEOUT: Duration = Duration::from_secs(2);
 /// Gives the Message-ID, and a fate for each recipient.
 pub(super) async fn file<S: MailService>(
     intake: Intake<S>,
+    recipients: &[Recipient],
     filterings: Vec<Filtering>,
     transcript: Transcript,
     service: &S,
@@ -55,9 +57,15 @@ pub(super) async fn file<S: MailService>(
         .concat()
         .await;
     done.sort_unstable_by_key(|(place, _)| *place);
-    let (verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
+    let (mut verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
-    let (message_id, results) = intake.file(&verdicts).await;
+    let shared = share_copies(recipients, &mut verdicts);
+    let (message_id, mut results) = intake.file(&verdicts).await;
+    for &(place, twin) in &shared {
+        if results[twin].is_err() {
+            results[place] = results[twin].clone();
+        }
+    }
     make_later_changes(service, &verdicts, |place| results[place].is_ok()).await;
     let fates = verdicts.into_iter().zip(results).map(|pair| match pair {
         (Verdict::Reject(line), _) => Fate::Rejected(line),
@@ -69,7 +77,39 @@ pub(super) async fn file<S: MailService>(
         }
         (_, Ok(places)) => Fate::Accepted(places, None),
     });
-    (message_id, fates.collect())
+    let mut fates = Vec::from_iter(fates);
+    for (place, twin) in shared {
+        if let Ok([Fate::Accepted(own, _), Fate::Accepted(others, _)]) =
+            fates.get_disjoint_mut([place, twin])
+            && own.is_empty()
+        {
+            own.clone_from(others);
+        }
+    }
+    (message_id, fates)
+}
+
+/// A folder gets one copy for all the addresses of its account. So this takes out each filing that
+/// an earlier twin makes too, and gives the places of both: the later is saved only if the earlier is.
+fn share_copies(recipients: &[Recipient], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
+    let (mut shared, mut filers) = (Vec::new(), HashMap::<_, Vec<usize>>::new());
+    for (place, (recipient, verdict)) in recipients.iter().zip(verdicts).enumerate() {
+        let (Verdict::File(filings, ..), Some(_)) = (verdict, recipient.incarnation) else {
+            continue;
+        };
+        filings.retain(|filing| {
+            let earlier = filers
+                .entry((&recipient.account, filing.folder.clone()))
+                .or_default();
+            let twin = (earlier.iter().copied()).find(|&it| recipients[it].is_twin_of(recipient));
+            match twin {
+                Some(twin) => shared.push((place, twin)),
+                None => earlier.push(place),
+            }
+            twin.is_none()
+        });
+    }
+    shared
 }
 
 /// One that fails only lets a duplicate pass, so saved mail does not wait long for it.

@@ -12,6 +12,7 @@ mod reply;
 mod session;
 mod shutdown;
 mod trace;
+mod transaction;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,50 +1,75 @@
-//! Whose mail an address is, with or without a detail (`user+detail@domain`).
+//! Whose mail an address or an alias is, with or without a detail (`user+detail@domain`).
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, INBOX, Namespace, Operation, Query, Refusal};
+use candor_mail::{Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal};
 
 use super::Settings;
 use crate::MailService;
 use crate::filter::Held;
 
+/// As long as the longest address, for which the trace fields have room.
+const MAX_TRACED_BYTES: usize = 320;
+
 pub(super) struct Recipient {
     pub account: Address,
+    /// For mail to an alias, which must not reach an account that is made at that address meanwhile.
+    pub incarnation: Option<Incarnation>,
     pub folder: String,
-    /// For the trace fields: the account's address, with the detail put back if there was one.
+    /// The address that was given, less the detail.
+    base: String,
+    /// With its delimiter.
+    detail: String,
+    /// Both together.
     name: String,
+    pub new_name: Option<Address>,
+    has_aliases: bool,
     pub scripts: Vec<Held>,
 }
 
 /// An account that can be sent the message.
 struct Found {
+    account: Address,
     script: Option<Bytes>,
     namespace: Namespace,
+    /// If it may have aliases: its incarnation, and any new name.
+    identity: Option<(Incarnation, Option<Address>)>,
 }
 
 impl Found {
-    async fn scripts(
+    /// `base` is how the address `asked` is to be spelled.
+    async fn into_recipient(
         self,
         service: &impl MailService,
         settings: &Settings,
-        account: &Address,
-    ) -> Result<Vec<Held>, Refusal> {
-        let mut scripts = settings
-            .filter
-            .scripts(service, account, self.script)
-            .await?;
+        (asked, base): (&Address, String),
+        detail: &str,
+    ) -> Result<Recipient, Refusal> {
+        let (account, (incarnation, new_name)) = (self.account, self.identity.unzip());
+        let folder = detail
+            .strip_prefix(|_| true)
+            .filter(|_| settings.detail_folders);
+        let folder = match folder {
+            Some(name) if has_folder(service, &account, name).await? => name,
+            _ => INBOX,
+        };
+        let mut scripts = (settings.filter.scripts(service, &account, self.script)).await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
-        Ok(scripts)
-    }
-}
-
-impl PartialEq for Recipient {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.account, &self.name) == (&other.account, &other.name)
+        Ok(Recipient {
+            incarnation: incarnation.filter(|_| account != *asked),
+            account,
+            folder: folder.into(),
+            name: with_detail(&base, detail),
+            base,
+            detail: detail.into(),
+            new_name: new_name.flatten(),
+            has_aliases: incarnation.is_some(),
+            scripts,
+        })
     }
 }
 
 impl Recipient {
-    /// The longest name that is an account's wins, so `a+b` keeps its mail, and that of `a+b+c`,
+    /// The longest name that is an account's or an alias wins, so `a+b` keeps its mail, and that of `a+b+c`,
     /// from `a`. Each name lives in a database of its own. If one can't be asked, the mail must
     /// wait, since the next name is somebody else's.
     pub async fn find(
@@ -59,31 +84,17 @@ impl Recipient {
         if let Ok(whole) = address.parse()
             && let Some(found) = find_with_room(service, &whole, message_bytes).await?
         {
-            return Ok(Self {
-                scripts: found.scripts(service, settings, &whole).await?,
-                name: spell(&whole, address),
-                account: whole,
-                folder: INBOX.into(),
-            });
+            let base = (&whole, spell(&whole, address));
+            return found.into_recipient(service, settings, base, "").await;
         }
         let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
-        for (at, delimiter) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
+        for (at, _) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
             let given = format!("{}@{domain}", &local[..at]);
-            let Ok(account) = given.parse() else {
-                continue;
-            };
-            if let Some(found) = find_with_room(service, &account, message_bytes).await? {
-                let detail = &local[at + delimiter.len()..];
-                let is_folder =
-                    settings.detail_folders && has_folder(service, &account, detail).await?;
-                let name = spell(&account, &given);
-                let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
-                return Ok(Self {
-                    scripts: found.scripts(service, settings, &account).await?,
-                    account,
-                    folder: if is_folder { detail } else { INBOX }.into(),
-                    name: format!("{user}{delimiter}{detail}@{domain}"),
-                });
+            if let Ok(shorter) = given.parse()
+                && let Some(found) = find_with_room(service, &shorter, message_bytes).await?
+            {
+                let base = (&shorter, spell(&shorter, &given));
+                return (found.into_recipient(service, settings, base, &local[at..])).await;
             }
         }
         Err(Refusal::NoSuchAccount)
@@ -93,15 +104,51 @@ impl Recipient {
         &self.name
     }
 
-    /// In a header, a space needs the quotes that it came in.
+    /// Whether both name one account with one detail, and so want one copy between them.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        (&self.account, &self.detail) == (&other.account, &other.detail)
+            && (self.incarnation.zip(other.incarnation)).is_none_or(|(one, two)| one == two)
+    }
+
+    /// The account's address as its user knows it.
+    pub fn own_address(&self) -> &Address {
+        self.new_name.as_ref().unwrap_or(&self.account)
+    }
+
+    /// The account's other addresses that are known without asking. `None` if it has none.
+    pub fn known_aliases(&self) -> Option<Vec<String>> {
+        (self.has_aliases).then(|| vec![self.base.clone(), self.account.to_string()])
+    }
+
+    /// For `Received`.
     pub fn traced_name(&self) -> String {
-        match self.name.rsplit_once('@') {
-            Some((local, domain)) if local.contains(' ') => {
-                let local = local.replace('\\', r"\\").replace('"', "\\\"");
-                format!("\"{local}\"@{domain}")
-            }
-            _ => self.name.clone(),
+        quoted(&self.name)
+    }
+
+    /// For `Delivered-To`. It names the account, so that a loop shows through whichever aliases it goes.
+    pub fn traced_account(&self) -> String {
+        let own =
+            (self.has_aliases).then(|| with_detail(self.own_address().as_str(), &self.detail));
+        // The message may not allow UTF-8 in its header.
+        let fits =
+            |it: &String| it.len() <= MAX_TRACED_BYTES && (it.is_ascii() || !self.name.is_ascii());
+        quoted(own.filter(fits).as_ref().unwrap_or(&self.name))
+    }
+}
+
+fn with_detail(address: &str, detail: &str) -> String {
+    let (user, domain) = address.split_at(address.rfind('@').unwrap_or_default());
+    [user, detail, domain].concat()
+}
+
+/// In a header, a space needs the quotes that it came in.
+fn quoted(address: &str) -> String {
+    match address.rsplit_once('@') {
+        Some((local, domain)) if local.contains(' ') => {
+            let local = local.replace('\\', r"\\").replace('"', "\\\"");
+            format!("\"{local}\"@{domain}")
         }
+        _ => address.into(),
     }
 }
 
@@ -132,26 +179,42 @@ fn spell(account: &Address, given: &str) -> String {
 /// An account without room is an error. Saving the message weighs it again, exactly.
 async fn find_with_room(
     service: &impl MailService,
-    account: &Address,
+    address: &Address,
     message_bytes: u64,
 ) -> Result<Option<Found>, Refusal> {
-    match service
-        .ask(account, Operation::Query(Query::Recipient))
-        .await
-    {
-        // Not even an exact fit leaves room for the trace fields.
-        Ok(Answer::Recipient {
-            quota: Some(quota), ..
-        }) if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes => {
-            Err(Refusal::OverQuota)
-        }
-        Ok(Answer::Recipient {
-            script, namespace, ..
-        }) => Ok(Some(Found { script, namespace })),
-        Ok(_) => Err(Refusal::Unavailable),
-        Err(Refusal::NoSuchAccount) => Ok(None),
-        Err(other) => Err(other),
+    let mut account = address.clone();
+    let mut answer = (service.ask(address, Operation::Query(Query::Recipient))).await;
+    if let Ok(Answer::Alias(alias)) = answer {
+        let query = Query::RecipientOfAlias(alias.id);
+        account = alias.account;
+        answer = service.ask(&account, Operation::Query(query)).await;
     }
+    let (quota, script, namespace, identity) = match answer {
+        Ok(Answer::Recipient {
+            quota,
+            script,
+            namespace,
+        }) => (quota, script, namespace, None),
+        Ok(Answer::NamedRecipient {
+            quota,
+            script,
+            namespace,
+            identity,
+        }) => (quota, script, namespace, Some(*identity)),
+        Ok(_) => return Err(Refusal::Unavailable),
+        Err(Refusal::NoSuchAccount) => return Ok(None),
+        Err(other) => return Err(other),
+    };
+    // Not even an exact fit leaves room for the trace fields.
+    if quota.is_some_and(|it| it.used_bytes.saturating_add(message_bytes) >= it.limit_bytes) {
+        return Err(Refusal::OverQuota);
+    }
+    Ok(Some(Found {
+        account,
+        script,
+        namespace,
+        identity,
+    }))
 }
 
 async fn has_folder(

@@ -70,10 +70,14 @@ impl Fate {
             Self::Refused(Refusal::NoSuchAccount) => return,
             _ => Default::default(),
         };
+        let renamed = recipient.new_name.as_ref().map(|name| Client {
+            account_name: Some(name.as_str().into()),
+            ..arrival.client.clone()
+        });
         candor_events::record(Event {
             id,
             account: Some(recipient.account.as_str()),
-            client: arrival.client,
+            client: renamed.as_ref().unwrap_or(arrival.client),
             outcome,
             reason: reason.as_deref(),
             kind: Kind::Delivery {

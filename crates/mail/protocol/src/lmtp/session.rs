@@ -2,12 +2,12 @@ use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
 use candor_events::timings::{self, Operation};
 use candor_events::{Client, EventId, Outcome, clipped};
-use candor_mail::{Address, Flags, InternalDate, Refusal};
+use candor_mail::{Flags, InternalDate, Refusal};
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
@@ -22,15 +22,14 @@ use super::recording::{Arrival, Fate};
 use super::reply::Reply;
 use super::shutdown::Delivery;
 use super::trace::{HostName, Trace};
+use super::transaction::Transaction;
 use crate::filter::{Filtering, Transcript};
 use crate::intake::{Budget, Intake, Target};
-use crate::{MailService, Pass, Patience, Tls, Transport, outcome_of};
+use crate::{MailService, Patience, Tls, Transport, outcome_of};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
-/// For all calls of a message together. Mail servers wait five minutes or more for the replies.
-const MESSAGE_CALLS_TIMEOUT: Duration = Duration::from_secs(240);
 
 pub(super) struct Session<T, S> {
     connection: Connection<T>,
@@ -45,42 +44,6 @@ pub(super) struct Session<T, S> {
     errors_in_a_row: usize,
     /// RCPTs that are pipelined behind a refused MAIL are out of order, but not the client's fault.
     excused_recipients: usize,
-}
-
-struct Transaction {
-    sender: Vec<u8>,
-    /// As the client declared it, or else zero.
-    message_bytes: u64,
-    /// Each once, in the order of their first mention.
-    recipients: Vec<Recipient>,
-    /// For each accepted RCPT, its place in `recipients`.
-    accepted: Vec<usize>,
-    _delivery: Delivery,
-    /// It is asked for at RCPT, so that a busy server is not sent the message.
-    pass: Option<Pass>,
-    /// For all further look-ups, once a pipeline was too long to see who else it names.
-    long_list_patience: Option<Patience>,
-}
-
-impl Transaction {
-    /// `coming` are the accounts of recipients that are still to be looked up.
-    fn patience(&self, coming: &[Address]) -> Patience {
-        let mut accounts = (self.recipients.iter().map(|it| &it.account)).chain(coming);
-        let first = accounts.next();
-        Patience::of(match accounts.all(|it| Some(it) == first) {
-            true => MESSAGE_CALLS_TIMEOUT,
-            false => PATIENCE_WITH_OTHERS,
-        })
-    }
-
-    fn accept(&mut self, recipient: Recipient) -> Reply {
-        let known = self.recipients.iter().position(|other| *other == recipient);
-        self.accepted.push(known.unwrap_or(self.recipients.len()));
-        if known.is_none() {
-            self.recipients.push(recipient);
-        }
-        Reply::RECIPIENT_OK
-    }
 }
 
 impl<T: Transport, S: MailService> Session<T, S> {
@@ -317,7 +280,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 Some(intake) => {
                     let settings = &settings.filter;
                     Box::pin(filing::file(
-                        intake, filterings, transcript, &service, settings,
+                        intake, recipients, filterings, transcript, &service, settings,
                     ))
                     .await
                 }
@@ -332,7 +295,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 protocol: "lmtp",
                 address: Some(self.peer.ip().to_canonical()),
                 app: self.client.as_ref().map(|it| it.0.as_str().into()),
-                master: None,
+                ..Client::default()
             },
             sender: &clipped(&transaction.sender),
             message_id: message_id.as_deref(),
@@ -391,6 +354,8 @@ impl<T: Transport, S: MailService> Session<T, S> {
         }
         let filtering = |(recipient, target): (&Recipient, &Target)| Filtering {
             account: recipient.account.clone(),
+            own_address: recipient.own_address().clone(),
+            known_aliases: recipient.known_aliases(),
             sender: String::from_utf8_lossy(&transaction.sender).into(),
             recipient: recipient.name().into(),
             delimiters: self.settings.delimiters.clone(),
@@ -414,9 +379,9 @@ impl<T: Transport, S: MailService> Session<T, S> {
         };
         let target = |(recipient, &id): (&Recipient, &EventId)| Target {
             account: recipient.account.clone(),
-            incarnation: None,
+            incarnation: recipient.incarnation,
             folder: recipient.folder.clone(),
-            prefix: trace.fields(&recipient.traced_name(), id),
+            prefix: trace.fields(&recipient.traced_account(), &recipient.traced_name(), id),
             flags: Flags::default(),
             date: InternalDate {
                 unix_seconds,

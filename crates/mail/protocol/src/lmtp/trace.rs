@@ -34,13 +34,13 @@ pub(super) struct Trace<'a> {
 }
 
 impl Trace<'_> {
-    pub fn fields(&self, recipient: &str, id: EventId) -> Bytes {
+    pub fn fields(&self, account: &str, recipient: &str, id: EventId) -> Bytes {
         let (HostName(client), HostName(server)) = (self.client, self.server);
         let (peer, date) = (self.peer.to_canonical(), &self.date);
         let family = if peer.is_ipv6() { "IPv6:" } else { "" };
         let secure = if self.tls == Tls::Active { "S" } else { "" };
         let rest = format!(
-            ">\r\nDelivered-To: {recipient}\r\n\
+            ">\r\nDelivered-To: {account}\r\n\
              Received: from {client} ([{family}{peer}])\r\n\
              \tby {server} with LMTP{secure}\r\n\
              \tid {id} for <{recipient}>; {date}\r\n"
@@ -72,7 +72,10 @@ mod tests {
         let mut recipients = (1..2000).filter_map(|n| format!("{}@b", "a".repeat(n)).parse().ok());
         let longest: Address = recipients.next_back().unwrap();
         assert!(
-            trace.fields(longest.as_str(), EventId::draw()).len() <= candor_mail::MAX_PREFIX_BYTES
+            trace
+                .fields(longest.as_str(), longest.as_str(), EventId::draw())
+                .len()
+                <= candor_mail::MAX_PREFIX_BYTES
         );
     }
 }

@@ -115,7 +115,11 @@ impl<L: Login> Session<L> {
         let (challenge, next) = match exchange.step(response.as_deref()) {
             Step::Challenge(challenge) => (challenge, Attempt::Going(mechanism, exchange)),
             Step::Done(claim) => match self.check(claim).await {
-                Ok(user) => return Ok(format!("OK\t{id}\tuser={user}\n")),
+                Ok(account) => {
+                    let new_name = self.login.describe_client().account_name;
+                    let user = new_name.as_deref().unwrap_or(account.as_str());
+                    return Ok(format!("OK\t{id}\tuser={user}\n"));
+                }
                 // Postfix 3.7 turns every `FAIL` into 535, which makes a mail app ask for
                 // another password. A lost connection gives 454.
                 Err(Denial::Unavailable | Denial::Throttled) => {

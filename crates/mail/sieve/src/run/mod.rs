@@ -38,6 +38,8 @@ pub struct Outcome {
     /// If present, there is nothing else.
     pub rejection: Option<String>,
     pub response: Option<Response>,
+    /// What `vacation` has taken for the addresses of others. It is right unless [`Message::aliases`] lacked one.
+    pub possible_aliases: Vec<String>,
     /// What `duplicate` has asked for. The outcome holds only if [`Message::duplicates`] was right about each.
     pub tracked: Vec<Tracked>,
 }
@@ -323,7 +325,8 @@ impl Run<'_> {
         let alias_bytes: usize = vacation.addresses.iter().map(String::len).sum();
         (self.fuel).spend(header_bytes * (Fuel::STEP + aliases.sum::<usize>()))?;
         self.fuel.spend(Fuel::STEP * alias_bytes)?;
-        self.outcome.response = vacation.respond(self.message)?;
+        self.outcome.response =
+            vacation.respond(self.message, &mut self.outcome.possible_aliases)?;
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use crate::{ApiError, Shared};
 
 pub const DEFAULT_LIMIT: usize = 100;
 pub const MAX_LIMIT: usize = 1000;
+const NAME_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// The `action` of an account's deletion.
 pub(crate) const DELETION: &str = "Delete an account";
 
@@ -52,7 +53,10 @@ pub(crate) async fn of_account(
     Path(address): Path<String>,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<EventPage>, ApiError> {
-    let search = query.checked(Some(address.parse()?))?;
+    let name = address.parse()?;
+    // The history must also be there while the account's database is not.
+    let address = tokio::time::timeout(NAME_LOOKUP_TIMEOUT, admin.first_address(&name)).await;
+    let search = query.checked(Some(address.ok().and_then(Result::ok).unwrap_or(name)))?;
     let deletions = Search {
         account: search.account.clone(),
         event: Some("admin".into()),

@@ -5,19 +5,37 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::Host;
+use candor_mail::{ALIASES_LEVEL, AddressUse, Operation, Query, Refusal, SlotRange};
 use candor_mail::{Address, Answer, Export, Exported, MAX_LISTED_ACCOUNTS};
-use candor_mail::{Operation, Query, Refusal, SlotRange};
 use tokio::time::{Instant, sleep};
 
 /// Between a release and its opening, each of the two databases names the other.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_PER_DETOUR: Duration = Duration::from_millis(2);
 
-/// None means the end.
+/// Each one's first address, and its name. None means the end.
 pub(crate) async fn accounts_after(
     host: &Host,
     mut after: Option<Address>,
-) -> Result<Vec<Address>, Refusal> {
+) -> Result<Vec<(Address, Address)>, Refusal> {
+    loop {
+        let entries = directory_after(host, after).await?;
+        after = entries.last().map(|it| it.0.clone());
+        let accounts = Vec::from_iter(entries.into_iter().filter_map(|(address, it)| match it {
+            AddressUse::Account { name } => Some((address.clone(), name.unwrap_or(address))),
+            AddressUse::Alias(_) => None,
+        }));
+        if after.is_none() || !accounts.is_empty() {
+            return Ok(accounts);
+        }
+    }
+}
+
+/// Accounts and aliases. None means the end.
+pub(crate) async fn directory_after(
+    host: &Host,
+    mut after: Option<Address>,
+) -> Result<Vec<(Address, AddressUse)>, Refusal> {
     let (layout, mut page) = (host.layout(), Vec::new());
     let mut id = after
         .as_ref()
@@ -34,7 +52,7 @@ pub(crate) async fn accounts_after(
         }
         (id, after) = (id + 1, None);
     }
-    page.sort_by(|one, other| one.as_str().cmp(other.as_str()));
+    page.sort_by(|one, other| one.0.cmp(&other.0));
     page.truncate(MAX_LISTED_ACCOUNTS);
     Ok(page)
 }
@@ -44,13 +62,20 @@ async fn ask_owner(
     host: &Host,
     slots: SlotRange,
     after: Option<Address>,
-) -> Result<(Vec<Address>, u16), Refusal> {
+) -> Result<(Vec<(Address, AddressUse)>, u16), Refusal> {
     let first_owner = host.layout().database_of(slots.first);
-    let query = Operation::Query(Query::Export(Export::Served { slots, after }));
+    let query = Operation::Query(Query::Export(match host.level() >= ALIASES_LEVEL {
+        true => Export::Directory { slots, after },
+        false => Export::Served { slots, after },
+    }));
     let (mut database, started) = (first_owner, Instant::now());
     while started.elapsed() < OWNER_TIMEOUT {
         match host.ask_database(database, query.clone()).await {
             Ok(Answer::Exported(Exported::Served { found, last_slot })) => {
+                let plain = |address| (address, AddressUse::Account { name: None });
+                return Ok((found.into_iter().map(plain).collect(), last_slot));
+            }
+            Ok(Answer::Exported(Exported::Directory { found, last_slot })) => {
                 return Ok((found, last_slot));
             }
             Ok(_) => break,

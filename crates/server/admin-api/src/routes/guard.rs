@@ -1,7 +1,7 @@
 //! What comes before every handler: the token, its role, the parameters, and the event.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::RequestExt;
@@ -33,6 +33,18 @@ pub(crate) struct Holder {
 /// In a response, the account that it was about, if the path does not name it.
 #[derive(Clone)]
 pub(crate) struct Subject(pub Address);
+
+/// An account's first address, and its name.
+type NotedAccount = Arc<OnceLock<(Address, Address)>>;
+
+tokio::task_local! {
+    static NOTED_ACCOUNT: NotedAccount;
+}
+
+/// Makes this request's event that account's, even if the client leaves before the answer.
+pub(crate) fn note_account(first_address: &Address, name: &Address) {
+    _ = NOTED_ACCOUNT.try_with(|it| it.set((first_address.clone(), name.clone())));
+}
 
 pub(super) struct Guard {
     admin: Arc<Admin>,
@@ -76,13 +88,16 @@ pub(super) async fn check(
         },
         token: holder.name.clone(),
         status: None,
+        noted: NotedAccount::default(),
     };
     let began = Instant::now();
     let allowed = guard.check_role(&holder, action.account.as_ref());
     let response = match allowed.and_then(|()| guard.check_parameters(&request)) {
         Ok(()) => {
             request.extensions_mut().insert(holder);
-            next.run(request).await
+            NOTED_ACCOUNT
+                .scope(action.noted.clone(), next.run(request))
+                .await
         }
         Err(error) => error.into_response(),
     };
@@ -158,6 +173,7 @@ struct Action<'a> {
     client: Client,
     token: String,
     status: Option<StatusCode>,
+    noted: NotedAccount,
 }
 
 impl Action<'_> {
@@ -178,6 +194,10 @@ impl Drop for Action<'_> {
             || (about.path == CHATTY_PATH && self.guard.is_repeat(&self.token, &self.path))
         {
             return;
+        }
+        if let Some((first_address, name)) = self.noted.get() {
+            self.account = Some(first_address.clone());
+            self.client.account_name = (name != first_address).then(|| name.as_str().into());
         }
         candor_events::record(Event {
             id: EventId::draw(),

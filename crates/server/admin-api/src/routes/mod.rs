@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::Admin;
-pub(crate) use guard::{Holder, Subject};
+pub(crate) use guard::{Holder, Subject, note_account};
 pub(crate) use signature::Encoded;
 use signature::Signature;
 

@@ -50,6 +50,12 @@ pub(super) fn all() -> Vec<Route> {
         route("PUT /v1/users/{address}/special-use", Helpdesk, transfer::set_uses, "Say what a folder is for").takes::<transfer::SpecialUses>(),
         route("POST /v1/users/{address}/restore", Helpdesk, users::restore, "Restore mail from the archive").takes::<user_restore::RestoreUser>(),
         route("POST /v1/users/{address}/transfer", Admin, transfer::call, "Migrate, export or salvage mail"),
+        route("POST /v1/users/{address}/rename", Admin, names::rename::run, "Rename an account").takes::<names::rename::NewName>(),
+        route("GET /v1/aliases", Helpdesk, names::listing::list, "List aliases"),
+        route("POST /v1/aliases", Admin, names::aliases::import, "Import aliases").takes::<names::aliases::NewAliases>(),
+        route("GET /v1/aliases/{alias}", Helpdesk, names::listing::show, "Show an alias"),
+        route("PUT /v1/aliases/{alias}", Admin, names::aliases::add, "Add an alias").takes::<names::aliases::AliasTarget>(),
+        route("DELETE /v1/aliases/{alias}", Admin, names::aliases::delete, "Delete an alias"),
         route("POST /v1/scripts/check", Admin, scripts::check, "Check a Sieve script").takes::<scripts::CheckScript>(),
 
         route("GET /v1/holds", Admin, holds::list, "List the accounts that are under a legal hold"),

@@ -56,6 +56,7 @@ pub struct Visitor<Service> {
     standing: Standing,
     master: Master,
     expiry: Option<Instant>,
+    account_name: Option<Box<str>>,
 }
 
 enum Standing {
@@ -135,6 +136,7 @@ impl<Service: MailService> Gate<Service> {
             standing,
             master: Master::default(),
             expiry: None,
+            account_name: None,
         }
     }
 }
@@ -186,7 +188,9 @@ impl<Service: MailService> Visitor<Service> {
             holder,
             master,
             expiry,
+            new_name,
         } = entry;
+        self.account_name = new_name.map(|it| it.as_str().into());
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
@@ -206,6 +210,7 @@ impl<Service: MailService> Visitor<Service> {
 
 impl<Service: MailService> Login for Visitor<Service> {
     async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
+        self.account_name = None;
         let mut attempt = recording::Attempt::begin(&claim);
         let (gate, began) = (&self.gate, Instant::now());
         let entry = gate.check(self.client(), claim, &mut attempt.known).await;
@@ -228,6 +233,7 @@ impl<Service: MailService> Login for Visitor<Service> {
             protocol: self.protocol,
             address: Some(self.named.unwrap_or(self.peer).to_canonical()),
             app: self.app.clone(),
+            account_name: self.account_name.clone(),
             master: self.master.get().map(|it| it.0.as_str().into()),
         }
     }

@@ -5,19 +5,21 @@
 //! | has a hash | its app passwords, then that hash |
 //! | is external | its app passwords, if LDAP confirms its entry; then LDAP; without LDAP it is wrong |
 //! | does not exist | LDAP, if that may create it; otherwise it is wrong, after as much work |
+//!
+//! Only an account's present name logs in. An alias or a former name counts as one that does not exist.
 
 use std::time::Duration;
 
 use candor_auth::app_password;
 use candor_auth::ldap::Outcome;
 use candor_auth::oauth::Rejection;
-use candor_mail::{Account, Address, Change, Operation, Refusal};
+use candor_mail::{Account, Address, Answer, Change, Operation};
 use candor_protocol::{Claim, Denial, MailService};
 use tokio::time::{Instant, timeout};
 
 use super::{Client, Gate, Holder};
 use crate::schemes::EXTERNAL;
-use crate::{Record, Undecided, Verdict, read_record};
+use crate::{Meaning, NamedAccount, Undecided, Verdict};
 
 const REHASH_TIMEOUT: Duration = Duration::from_secs(2);
 /// No clock can count to every `exp`.
@@ -34,6 +36,18 @@ pub(super) struct Entry {
     pub holder: Holder,
     pub master: Option<Holder>,
     pub expiry: Option<Instant>,
+    pub new_name: Option<Address>,
+}
+
+impl From<NamedAccount> for Entry {
+    fn from(account: NamedAccount) -> Self {
+        Self {
+            holder: (account.first_address, account.profile.incarnation),
+            master: None,
+            expiry: None,
+            new_name: account.profile.naming.name,
+        }
+    }
 }
 
 impl<Service: MailService> Gate<Service> {
@@ -56,7 +70,7 @@ impl<Service: MailService> Gate<Service> {
         };
         // First, so that no credit is held while a database fails over.
         let found = self.find(&account).await?;
-        *known = found.is_some().then(|| account.clone());
+        *known = found.as_ref().map(|it| it.first_address.clone());
         let proof = self
             .judge(client, &account, &password, found.as_ref())
             .await;
@@ -66,18 +80,14 @@ impl<Service: MailService> Gate<Service> {
             tracing::info!(client = %client.address, ?denial, account, "an {} login failed", client.protocol);
         }
         let proof = proof?;
-        let holder = self.let_in(client, account, found).await?;
-        let (holder, master) = match acting_as {
-            Some(other) => {
-                let opened = self.act_as(client, &holder.0, proof, other).await?;
-                (opened, Some(holder))
-            }
-            None => (holder, None),
+        let own = self.let_in(client, account, found).await?;
+        let Some(other) = acting_as else {
+            return Ok(own);
         };
+        let opened = self.act_as(client, &own, proof, other).await?;
         Ok(Entry {
-            holder,
-            master,
-            expiry: None,
+            master: Some(own.holder),
+            ..opened
         })
     }
 
@@ -107,19 +117,16 @@ impl<Service: MailService> Gate<Service> {
         match self.find(&account).await? {
             None if !self.authorities.creates_accounts => Err(refuse("its user has no account")),
             found => Ok(Entry {
-                holder: self.let_in(client, account, found).await?,
-                master: None,
                 expiry: Some(expiry),
+                ..self.let_in(client, account, found).await?
             }),
         }
     }
 
-    async fn find(&self, account: &Address) -> Result<Option<Record>, Denial> {
-        match read_record(&self.service, account).await {
-            Ok(record) => Ok(Some(record)),
-            Err(Refusal::NoSuchAccount) => Ok(None),
-            Err(_) => Err(Denial::Unavailable),
-        }
+    async fn find(&self, name: &Address) -> Result<Option<NamedAccount>, Denial> {
+        let meaning = Meaning::of(&self.service, name).await;
+        let account = meaning.or(Err(Denial::Unavailable))?.into_account();
+        Ok(account.filter(|it| it.name() == name))
     }
 
     /// For a client that has proved who it is.
@@ -127,20 +134,20 @@ impl<Service: MailService> Gate<Service> {
         &self,
         client: Client,
         account: Address,
-        found: Option<Record>,
-    ) -> Result<Holder, Denial> {
+        found: Option<NamedAccount>,
+    ) -> Result<Entry, Denial> {
         let record = match found {
             Some(record) => record,
-            None => self.create(&account).await.ok_or(Denial::Unavailable)?,
+            None => self.create(&account).await?,
         };
-        if record.access.is_suspended {
+        if record.profile.access.is_suspended {
             tracing::info!(client = %client.address, %account, "a suspended account tried to log in");
             return Err(Denial::Suspended);
         }
-        Ok((account, record.incarnation))
+        Ok(record.into())
     }
 
-    async fn create(&self, address: &Address) -> Option<Record> {
+    async fn create(&self, address: &Address) -> Result<NamedAccount, Denial> {
         assert!(
             self.authorities.creates_accounts,
             "nothing else proves a missing account"
@@ -150,30 +157,40 @@ impl<Service: MailService> Gate<Service> {
             quota_bytes: None,
         };
         let create = Change::CreateAccounts(vec![(address.clone(), account)]);
-        (self.service.ask(address, Operation::Change(create)).await).ok()?;
-        tracing::info!(account = %address, "created an account at its first login");
-        // An operator may have been quicker, and given it a password that LDAP has no say over.
-        let record = self.find(address).await.ok()??;
-        (record.account.password_hash == EXTERNAL).then_some(record)
+        let created = self.service.ask(address, Operation::Change(create)).await;
+        let is_new = created.or(Err(Denial::Unavailable))? != Answer::Created(0);
+        if is_new {
+            tracing::info!(account = %address, "created an account at its first login");
+        }
+        match self.find(address).await? {
+            // An operator may have been quicker, and given it a password that LDAP has no say over.
+            Some(it) if it.profile.account.password_hash == EXTERNAL => Ok(it),
+            // It is an alias, or a former name.
+            None if !is_new => Err(Denial::Wrong),
+            _ => Err(Denial::Unavailable),
+        }
     }
 
     /// A suspended account is open to a master, who may have to look into it or move it.
     async fn act_as(
         &self,
         client: Client,
-        master: &Address,
+        own: &Entry,
         proof: Proof,
         account: Address,
-    ) -> Result<Holder, Denial> {
+    ) -> Result<Entry, Denial> {
+        let master = &own.holder.0;
+        // The admin API guards a master's account only under the address in the config.
+        let is_master = own.new_name.is_none() && self.authorities.masters.contains(master);
         let (client, protocol) = (client.address, client.protocol);
         // An app password lies on a device, and is for that user's own mail.
-        if proof != Proof::Password || !self.authorities.masters.contains(master) {
+        if proof != Proof::Password || !is_master {
             tracing::info!(%client, protocol, user = %master, "refused to let a user act as another");
             return Err(Denial::NotMaster);
         }
         let record = self.find(&account).await?.ok_or(Denial::NotMaster)?;
         tracing::warn!(%client, protocol, %master, %account, "a master user logged in");
-        Ok((account, record.incarnation))
+        Ok(record.into())
     }
 
     async fn judge(
@@ -181,15 +198,15 @@ impl<Service: MailService> Gate<Service> {
         client: Client,
         account: &Address,
         password: &[u8],
-        found: Option<&Record>,
+        found: Option<&NamedAccount>,
     ) -> Result<Proof, Denial> {
         let origin = client.address.into();
         let attempt = match client.is_shared {
             true => self.throttle.begin_shared(origin, account).await?,
             false => self.throttle.begin(origin, account).await?,
         };
-        let app_passwords = found.iter().flat_map(|it| &it.access.app_passwords);
-        let stored = found.map(|it| it.account.password_hash.as_str());
+        let app_passwords = found.iter().flat_map(|it| &it.profile.access.app_passwords);
+        let stored = found.map(|it| it.profile.account.password_hash.as_str());
         let hash = stored.filter(|&it| it != EXTERNAL);
         if app_password::fits_any(app_passwords.map(|it| &it.digest), password) {
             attempt.succeed();
@@ -227,8 +244,10 @@ impl<Service: MailService> Gate<Service> {
             }
             Ok(verdict) => {
                 attempt.succeed();
-                if let (Verdict::RightButWeak(better), Some(hash)) = (verdict, hash) {
-                    self.rehash(account, hash.into(), better).await;
+                if let (Verdict::RightButWeak(better), Some((hash, found))) =
+                    (verdict, hash.zip(found))
+                {
+                    self.rehash(&found.first_address, hash.into(), better).await;
                 }
                 Ok(Proof::Password)
             }

@@ -1,0 +1,96 @@
+//! An account's other addresses: journal/aliases-and-renames.md.
+
+use candor_store::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Account, Address, FolderId, Incarnation};
+
+/// Nothing here is sent or stored below this level.
+pub const ALIASES_LEVEL: u64 = 4;
+
+/// Tells apart the accounts that one address has had. It is the same in every database and timeline.
+///
+/// An account that a new timeline has undone may have had the same INBOX as another. But no two
+/// that were created in the same timeline have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountId {
+    pub(crate) inbox: FolderId,
+    pub(crate) created_in: Epoch,
+}
+
+/// No account has had so many.
+const ANY_PASSWORD_CHANGES: u32 = u32::MAX;
+
+impl Incarnation {
+    /// For a delivery: the same account in the same timeline, whatever happens to its logins.
+    pub(crate) fn without_login(self) -> Self {
+        Self {
+            password_changes: ANY_PASSWORD_CHANGES,
+            has_namespace: false,
+            ..self
+        }
+    }
+
+    pub fn is_of_login(&self) -> bool {
+        self.password_changes != ANY_PASSWORD_CHANGES
+    }
+
+    pub fn account_id(&self) -> AccountId {
+        AccountId {
+            inbox: self.inbox,
+            created_in: self.created_in,
+        }
+    }
+}
+
+/// What the directory has at an address whose mail is another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alias {
+    /// The address that the account was created with.
+    pub account: Address,
+    /// It leads only to this account, and to those that `user restore` makes of it.
+    pub id: AccountId,
+    /// Present if a rename has claimed it: the account's [`Naming::version`] at that time.
+    pub claimed_at: Option<u32>,
+}
+
+/// What an account knows of its other addresses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    /// Set before its first alias is made, and never cleared.
+    pub has_aliases: bool,
+    /// The alias to which it has been renamed.
+    pub name: Option<Address>,
+    /// Rises with each [`NameEdit::SetName`].
+    pub version: u32,
+}
+
+/// All that a login needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub account: Account,
+    pub access: Access,
+    pub incarnation: Incarnation,
+    pub naming: Naming,
+}
+
+/// What an address is used for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AddressUse {
+    Account { name: Option<Address> },
+    Alias(Alias),
+}
+
+/// Each is answered `Done`, or refused as `Invalid` if it finds something else than it expects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NameEdit {
+    /// For the account, before it gets an alias.
+    ExpectAliases,
+    /// For the alias's own address, which must have no account.
+    SwapAlias {
+        from: Option<Alias>,
+        to: Option<Alias>,
+    },
+    /// For the account, if it is still at that version. Another name begins a new [`Incarnation`].
+    SetName { name: Option<Address>, version: u32 },
+}

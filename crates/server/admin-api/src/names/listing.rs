@@ -1,0 +1,99 @@
+//! Showing and listing aliases.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use candor_login::Meaning;
+use candor_mail::{Address, AddressUse, Refusal};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::NameError;
+use crate::growth::listing::directory_after;
+use crate::{Admin, ApiError, Shared};
+
+/// A page ends once it has so many, and so has under twice as many.
+const ENOUGH_FOR_A_PAGE: usize = 1000;
+/// Aliases are placed by a hash, so finding an account's means reading every address.
+const MAX_SCAN_TIME: Duration = Duration::from_secs(5);
+const MAX_LOOKUPS_AT_ONCE: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct AliasQuery {
+    /// The `next` of the previous page.
+    pub after: Option<Address>,
+    pub account: Option<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AliasPage {
+    pub aliases: Vec<ListedAlias>,
+    /// Null at the end. An empty page can have one.
+    pub next: Option<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedAlias {
+    pub alias: Address,
+    /// Its present name, or the first address of one that is gone.
+    pub account: Address,
+    pub account_exists: bool,
+}
+
+pub(crate) async fn show(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<Json<ListedAlias>, ApiError> {
+    let address: Address = address.parse()?;
+    let found = describe(&admin, address.clone()).await?;
+    Ok(Json(found.ok_or(NameError::NoAlias(address))?))
+}
+
+pub(crate) async fn list(
+    State(admin): Shared,
+    Query(query): Query<AliasQuery>,
+) -> Result<Json<AliasPage>, ApiError> {
+    let wanted = match &query.account {
+        Some(name) => Some(admin.account_named(name).await?.first_address),
+        None => None,
+    };
+    let (mut found, mut next, began) = (Vec::new(), query.after, Instant::now());
+    loop {
+        let entries = directory_after(admin.host(), next).await?;
+        next = entries.last().map(|it| it.0.clone());
+        for (address, entry) in entries {
+            if let AddressUse::Alias(alias) = entry
+                && wanted.as_ref().is_none_or(|it| *it == alias.account)
+            {
+                found.push(describe(&admin, address));
+            }
+        }
+        if next.is_none() || found.len() >= ENOUGH_FOR_A_PAGE || began.elapsed() > MAX_SCAN_TIME {
+            break;
+        }
+    }
+    let described: Vec<_> = stream::iter(found)
+        .buffered(MAX_LOOKUPS_AT_ONCE)
+        .try_collect()
+        .await?;
+    // Those of an earlier account at that address are not the wanted one's.
+    let aliases =
+        (described.into_iter().flatten()).filter(|it| wanted.is_none() || it.account_exists);
+    let aliases = aliases.collect();
+    Ok(Json(AliasPage { aliases, next }))
+}
+
+/// An account's present name is none of its aliases.
+async fn describe(admin: &Admin, address: Address) -> Result<Option<ListedAlias>, Refusal> {
+    let (account, account_exists) = match admin.meaning(&address).await? {
+        Meaning::Alias(_, account) if *account.name() != address => (account.name().clone(), true),
+        Meaning::Orphan { alias, .. } => (alias.account, false),
+        _ => return Ok(None),
+    };
+    Ok(Some(ListedAlias {
+        alias: address,
+        account,
+        account_exists,
+    }))
+}

@@ -1,0 +1,200 @@
+//! Aliases and renames: journal/aliases-and-renames.md.
+//!
+//! Each step changes one record of one database, and only if that is still as it was read. So any
+//! step may be the last, and any order can be given again.
+
+pub mod aliases;
+pub mod listing;
+pub mod rename;
+
+use axum::http::StatusCode;
+use candor_login::{Meaning, NamedAccount};
+use candor_mail::{ALIASES_LEVEL, Address, Alias, Change, NameEdit, Operation, Refusal, Request};
+use candor_protocol::MailService;
+
+use crate::connection::Operator;
+use crate::{Admin, ApiError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NameError {
+    #[error("older nodes know no aliases or renames; run `candor upgrade finish` first")]
+    UpgradeUnfinished,
+    #[error("there is no account {0}")]
+    NoAccount(Address),
+    #[error("{0} is no alias")]
+    NoAlias(Address),
+    #[error("{alias} is no account, but an alias of {account}")]
+    OnlyAlias { alias: Address, account: Address },
+    #[error("{0} is an account")]
+    IsAccount(Address),
+    #[error("{address} is the first address of {name}, and stays so while that account exists")]
+    IsFirstAddress { address: Address, name: Address },
+    #[error("{alias} is an alias of {account}; remove it first, with `candor alias delete`")]
+    IsAlias { alias: Address, account: Address },
+    #[error("{0} is among the master_users, which cannot be renamed")]
+    IsMaster(Address),
+}
+
+impl NameError {
+    pub(crate) fn status(&self) -> StatusCode {
+        match self {
+            Self::UpgradeUnfinished => StatusCode::BAD_REQUEST,
+            Self::NoAccount(_) | Self::NoAlias(_) | Self::OnlyAlias { .. } => StatusCode::NOT_FOUND,
+            _ => StatusCode::CONFLICT,
+        }
+    }
+
+    /// For an address that leads to `owner`, and is wanted for something else.
+    fn taken(address: &Address, owner: &NamedAccount) -> Self {
+        let (address, name) = (address.clone(), owner.name().clone());
+        if address == name {
+            Self::IsAccount(address)
+        } else if address == owner.first_address {
+            Self::IsFirstAddress { address, name }
+        } else {
+            let (alias, account) = (address, name);
+            Self::IsAlias { alias, account }
+        }
+    }
+}
+
+/// It holds only for that very account, as it was read.
+pub(crate) fn request_for(account: &NamedAccount, change: Change) -> Request {
+    Request {
+        account: account.first_address.clone(),
+        incarnation: Some(account.profile.incarnation),
+        operation: Operation::Change(change),
+        watch: None,
+    }
+}
+
+impl Admin {
+    fn require_aliases(&self) -> Result<(), NameError> {
+        (self.host().level() >= ALIASES_LEVEL)
+            .then_some(())
+            .ok_or(NameError::UpgradeUnfinished)
+    }
+
+    pub(crate) async fn meaning(&self, address: &Address) -> Result<Meaning, Refusal> {
+        Meaning::of(&self.service, address).await
+    }
+
+    /// By its name or its first address.
+    async fn account_named(&self, address: &Address) -> Result<NamedAccount, ApiError> {
+        match self.meaning(address).await? {
+            Meaning::Alias(_, account) if account.name() != address => {
+                let (alias, account) = (address.clone(), account.name().clone());
+                Err(NameError::OnlyAlias { alias, account }.into())
+            }
+            other => Ok((other.into_account()).ok_or(NameError::NoAccount(address.clone()))?),
+        }
+    }
+
+    pub(crate) async fn send_for(
+        &self,
+        operator: &Operator,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        match self.service.call_for(request, &mut operator.clone()).await {
+            // Only since the account was read.
+            Err(Refusal::PasswordChanged | Refusal::Suspended) => Err(Refusal::Unavailable),
+            result => result.map(drop),
+        }
+    }
+
+    async fn edit_naming(
+        &self,
+        operator: &Operator,
+        account: &NamedAccount,
+        edit: NameEdit,
+    ) -> Result<(), Refusal> {
+        self.send_for(operator, request_for(account, Change::EditNames(edit)))
+            .await
+    }
+
+    async fn swap_alias(
+        &self,
+        operator: &Operator,
+        address: &Address,
+        from: Option<Alias>,
+        to: Option<Alias>,
+    ) -> Result<(), Refusal> {
+        let request = Request {
+            account: address.clone(),
+            incarnation: None,
+            operation: Operation::Change(Change::EditNames(NameEdit::SwapAlias { from, to })),
+            watch: None,
+        };
+        self.send_for(operator, request).await
+    }
+
+    /// Makes the address lead to the account. False if it did so already.
+    async fn point(
+        &self,
+        operator: &Operator,
+        address: &Address,
+        account: &NamedAccount,
+        claimed_at: Option<u32>,
+    ) -> Result<bool, ApiError> {
+        let is_ours = |alias: &Alias| alias.account == account.first_address;
+        let (old, is_new) = match self.meaning(address).await? {
+            Meaning::Unused => (None, true),
+            Meaning::Alias(alias, _) if is_ours(&alias) => (Some(alias), false),
+            Meaning::FirstAddress(it) if it.first_address == account.first_address => {
+                return Ok(false);
+            }
+            Meaning::FirstAddress(owner) | Meaning::Alias(_, owner) => {
+                return Err(NameError::taken(address, &owner).into());
+            }
+            Meaning::Orphan {
+                alias,
+                is_in_doubt: true,
+            } if !is_ours(&alias) => {
+                let (alias, account) = (address.clone(), alias.account);
+                return Err(NameError::IsAlias { alias, account }.into());
+            }
+            Meaning::Orphan { alias, .. } => (Some(alias), true),
+        };
+        if !account.profile.naming.has_aliases {
+            self.edit_naming(operator, account, NameEdit::ExpectAliases)
+                .await?;
+        }
+        let wanted = Alias {
+            account: account.first_address.clone(),
+            id: account.profile.incarnation.account_id(),
+            claimed_at,
+        };
+        // Even one that stays is written, so that no deletion which was given up can still remove it.
+        let kept = old.clone().filter(|_| !is_new && claimed_at.is_none());
+        self.swap_alias(operator, address, old, kept.or(Some(wanted)))
+            .await?;
+        Ok(is_new)
+    }
+
+    /// For an address at which no account could be made. Removes an alias that leads nowhere, or says what is there.
+    pub(crate) async fn vacate(
+        &self,
+        operator: &Operator,
+        address: &Address,
+    ) -> Result<(), ApiError> {
+        match self.meaning(address).await? {
+            Meaning::Unused => Ok(()),
+            Meaning::Orphan {
+                alias,
+                is_in_doubt: false,
+            } => Ok(self
+                .swap_alias(operator, address, Some(alias), None)
+                .await?),
+            Meaning::Orphan { alias, .. } => {
+                let (alias, account) = (address.clone(), alias.account);
+                Err(NameError::IsAlias { alias, account }.into())
+            }
+            Meaning::FirstAddress(owner) | Meaning::Alias(_, owner) => {
+                Err(match NameError::taken(address, &owner) {
+                    NameError::IsAccount(address) => ApiError::UserExists(address),
+                    other => other.into(),
+                })
+            }
+        }
+    }
+}

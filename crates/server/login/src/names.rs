@@ -1,0 +1,89 @@
+//! What an address stands for.
+
+use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Operation, Profile, Query, Refusal};
+use candor_protocol::MailService;
+
+use crate::read_record;
+
+pub struct NamedAccount {
+    /// The one that it was created with. Calls and events go by this, whatever its name is.
+    pub first_address: Address,
+    pub profile: Box<Profile>,
+}
+
+impl NamedAccount {
+    pub fn name(&self) -> &Address {
+        (self.profile.naming.name.as_ref()).unwrap_or(&self.first_address)
+    }
+}
+
+pub enum Meaning {
+    Unused,
+    /// It may have another name by now.
+    FirstAddress(NamedAccount),
+    /// It may be the account's name.
+    Alias(Alias, NamedAccount),
+    /// An alias whose account has been deleted, or else may have been undone by a forcing or a restore.
+    Orphan {
+        alias: Alias,
+        is_in_doubt: bool,
+    },
+}
+
+impl Meaning {
+    /// An address that is no alias takes one call.
+    pub async fn of(service: &impl MailService, address: &Address) -> Result<Self, Refusal> {
+        let answer = match service.level() >= ALIASES_LEVEL {
+            true => {
+                service
+                    .ask(address, Operation::Query(Query::Profile(None)))
+                    .await
+            }
+            false => read_record(service, address).await.map(|it| {
+                Answer::Profile(Box::new(Profile {
+                    account: it.account,
+                    access: it.access,
+                    incarnation: it.incarnation,
+                    naming: Default::default(),
+                }))
+            }),
+        };
+        let named = |address: &Address, profile| NamedAccount {
+            first_address: address.clone(),
+            profile,
+        };
+        let alias = match answer {
+            Ok(Answer::Profile(profile)) => return Ok(Self::FirstAddress(named(address, profile))),
+            Ok(Answer::Alias(alias)) => alias,
+            Err(Refusal::NoSuchAccount) => return Ok(Self::Unused),
+            other => return Err(other.err().unwrap_or(Refusal::Unavailable)),
+        };
+        let query = Operation::Query(Query::Profile(Some(alias.id)));
+        match service.ask(&alias.account, query).await {
+            Ok(Answer::Profile(profile)) => {
+                let account = named(&alias.account, profile);
+                Ok(Self::Alias(alias, account))
+            }
+            Err(refusal @ (Refusal::NoSuchAccount | Refusal::AccountsInDoubt)) => {
+                let is_in_doubt = refusal.is_temporary();
+                Ok(Self::Orphan { alias, is_in_doubt })
+            }
+            other => Err(other.err().unwrap_or(Refusal::Unavailable)),
+        }
+    }
+
+    pub fn alias(&self) -> Option<&Alias> {
+        match self {
+            Self::Alias(alias, _) | Self::Orphan { alias, .. } => Some(alias),
+            Self::Unused | Self::FirstAddress(_) => None,
+        }
+    }
+
+    /// The one that gets its mail.
+    pub fn into_account(self) -> Option<NamedAccount> {
+        match self {
+            Self::FirstAddress(account) | Self::Alias(_, account) => Some(account),
+            Self::Unused | Self::Orphan { .. } => None,
+        }
+    }
+}
