@@ -247,7 +247,6 @@ class AmidFaults(Upsets, FaultCase):
         return Load(self.cluster)
 
     def test_no_mail_for_any_name_is_lost_doubled_or_bounced(self):
-        self.cluster.living().admin("POST", "/v1/users", {"address": NEW, "password": PASSWORD})
         names, database, lies = AliasLoad(self.load, NEW), self.cluster.database_of(NEW), 0
         for upset in self.upsets():
             liar, renames = self.active_of(database), names.renames
@@ -274,6 +273,7 @@ class Upgrade(Steps, NamesCase):
             ("alias add", SALES, ANN),
             ("alias import", self.write("aliases", [f"{INFO} {ANN}"])),
             ("user rename", ANN, NEW),
+            ("user default-folders", "Sent=sent"),
         ]
         for order in orders:
             self.refuse("upgrade finish", *order)

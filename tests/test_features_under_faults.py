@@ -147,7 +147,7 @@ class NewCluster(Features, FaultCase):
     def test_no_mail_is_lost_and_no_event_is_untrue(self):
         self.start_features()
         self.start_pop3()
-        AliasLoad(self.load, self.load.new_user(0))
+        AliasLoad(self.load, "named@example.test")
         self.upset_and_check()
 
 
@@ -185,5 +185,5 @@ class Roll(Features, Steps, FaultCase):
         self.crash_all(self.active_of(0))
         self.recover()
         self.start_pop3()
-        AliasLoad(self.load, self.load.new_user(0))
+        AliasLoad(self.load, "named@example.test")
         self.upset_and_check()

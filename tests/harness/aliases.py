@@ -3,6 +3,7 @@
 import contextlib
 
 from .client import Client
+from .cluster import PASSWORD
 from .history import Exchange
 from .lmtp import stuffed
 
@@ -24,13 +25,16 @@ class AliasSender(Client):
 
 
 class AliasLoad:
-    """One account gets mail at three addresses, while every node keeps renaming it from one to another."""
+    """A new account with a default folder gets mail at three addresses, while every node keeps renaming it."""
 
     def __init__(self, load, user):
         self.load, self.user, self.renames = load, user, 0
         self.addresses = [user, f"second.{user}", f"third.{user}"]
+        admin = load.cluster.living().admin
+        admin("PUT", "/v1/default-folders", {"folders": [{"name": "Out", "uses": ["sent"], "subscribed": True}]})
+        admin("POST", "/v1/users", {"address": user, "password": PASSWORD})
         for alias in self.addresses[1:]:
-            load.cluster.living().admin("PUT", f"/v1/aliases/{alias}", {"account": user})
+            admin("PUT", f"/v1/aliases/{alias}", {"account": user})
         load.after_stop.append(self.end)
         for node in load.cluster.nodes:
             sender = AliasSender(load.history, user, node)
@@ -50,6 +54,6 @@ class AliasLoad:
         with contextlib.closing(self.load.client(self.user, self.load.cluster.living())) as client:
             client.log_in()
             found = client.list("INBOX")
-            assert found
+            assert found and client.imap.ok('LIST (SUBSCRIBED SPECIAL-USE) "" Out').lines("LIST")
             for uid, subject, _ in found:
                 client.fetch(uid, subject)

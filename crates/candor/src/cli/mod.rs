@@ -8,6 +8,7 @@ pub mod client;
 mod consent;
 mod coordinator;
 mod database;
+mod default_folders;
 mod disk_orders;
 mod doctor;
 mod doubt;

@@ -47,6 +47,8 @@ pub enum Command {
         #[arg(value_parser = ["archive", "drafts", "junk", "sent", "trash", "none"])]
         uses: Vec<String>,
     },
+    /// Show or replace the folders that accounts get when they are created
+    DefaultFolders(super::default_folders::Options),
     /// Print every address, one a line
     List(super::user_list::Options),
     /// Show an account's deliveries, logins, deletions and other events, from all nodes
@@ -162,6 +164,7 @@ impl Command {
                 (client.change(Method::PUT, &path, &SpecialUses { folder, uses })).await?;
                 say(done);
             }
+            Self::DefaultFolders(options) => options.run(client).await?,
             Self::List(options) => options.run(client).await?,
             Self::History { address, options } => options.run(client, Some(&address)).await?,
             Self::Show { address, json } => show(client, &address, json).await?,

@@ -34,6 +34,17 @@ pub(crate) async fn copy_names<S: MailService>(
             changes.push((&folder.name, Change::SetUses { name, uses }));
         }
     }
+    // A default folder that the source lacks must not draw apps away from the one that they have used.
+    let theirs = (survey.folders.iter()).fold(Uses::NONE, |all, it| match knows_uses {
+        true => all.with(it.uses),
+        false => all.with(Uses::usual_for(&it.name)),
+    });
+    for own in names.iter().filter(|it| it.uses.has(theirs) && !keeps_all) {
+        let (name, uses) = (own.name.clone(), own.uses.without(theirs));
+        if !survey.is_silent_on(&name) && survey.folders.iter().all(|it| it.name != name) {
+            changes.push((&own.name, Change::SetUses { name, uses }));
+        }
+    }
     for (name, change) in changes {
         (account.change(change).await).map_err(Error::in_folder(name))?;
     }

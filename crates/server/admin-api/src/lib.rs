@@ -6,6 +6,7 @@ pub mod chores;
 mod connection;
 mod console;
 pub mod coordinator;
+pub mod default_folders;
 mod disks;
 pub mod doubt;
 mod error;

@@ -109,11 +109,15 @@ pub(super) async fn set_uses(
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let SpecialUses { folder: name, uses } = parse_body(&body)?;
-    let uses = uses.iter().try_fold(Uses::NONE, |all, word| {
+    let uses = parse_uses(&uses)?;
+    super::users::edit(&admin, operator, &address, Change::SetUses { name, uses }).await
+}
+
+pub(crate) fn parse_uses(words: &[String]) -> Result<Uses, ApiError> {
+    words.iter().try_fold(Uses::NONE, |all, word| {
         let word = word.trim_start_matches('\\');
         let known = USES.iter().find(|it| it.1[1..].eq_ignore_ascii_case(word));
         let rule = || format!("{word:?} is not one of archive, drafts, junk, sent and trash");
         (known.map(|it| all.with(it.0))).ok_or_else(|| ApiError::BadRequest(rule()))
-    })?;
-    super::users::edit(&admin, operator, &address, Change::SetUses { name, uses }).await
+    })
 }

@@ -29,6 +29,7 @@ pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,
 };
+pub use membership::{DefaultFoldersOrder, OrderedFolder};
 pub use membership::{ExpiryOrder, Member, Membership, NamedToken, TokenHash};
 pub use storage_secret::StorageSecret;
 pub use ticks::sleep_aligned;

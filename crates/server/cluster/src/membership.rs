@@ -42,6 +42,9 @@ pub struct Membership {
     /// The highest timeline that accounts have left for a lower one. Every forcing goes above it. Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_source_timeline: Option<Epoch>,
+    /// Level 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub default_folders: Option<DefaultFoldersOrder>,
     /// By their hashes. `None` once revoked.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub named_tokens: BTreeMap<String, Option<NamedToken>>,
@@ -71,6 +74,23 @@ pub struct ExpiryOrder {
 /// Who holds an admin token, and its hash in hexadecimal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TokenHash(pub NodeId, pub String);
+
+/// The folders of new accounts. Of two orders, the one after more changes holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultFoldersOrder {
+    pub changes: u64,
+    pub folders: Vec<OrderedFolder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderedFolder {
+    pub name: String,
+    /// Such as `sent`.
+    #[serde(default)]
+    pub uses: Vec<String>,
+    pub subscribed: bool,
+}
 
 /// Where others reach a node, as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +133,10 @@ impl Membership {
             has_later_order |= changes > *own;
             *own = changes.max(*own);
         }
+        if other.default_folders > self.default_folders {
+            self.default_folders.clone_from(&other.default_folders);
+            has_later_order = true;
+        }
         let has_higher_source = other.highest_source_timeline > self.highest_source_timeline;
         if has_higher_source {
             self.highest_source_timeline = other.highest_source_timeline;
@@ -134,6 +158,7 @@ impl Membership {
         self.added.is_empty()
             && self.added_databases.is_empty()
             && self.removed.is_empty()
+            && self.default_folders.is_none()
             && self.drain_changes.is_empty()
             && self.expiry.is_none()
             && self.named_tokens.is_empty()

@@ -9,6 +9,7 @@ mod clock;
 mod confirmed;
 mod copies;
 mod copy;
+mod default_folders;
 mod disk;
 mod forcing;
 mod health;

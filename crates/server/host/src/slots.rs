@@ -94,7 +94,8 @@ impl Host {
         request: &Request,
         caller: &mut impl Caller,
     ) -> Result<Reply, Refusal> {
-        let mut detours = 0;
+        let completed = self.with_default_folders(request);
+        let (request, mut detours) = (completed.as_deref().unwrap_or(request), 0);
         loop {
             let database = self.database_of(&request.account);
             let result = self.drive_call(database, request, false, caller).await;
@@ -169,7 +170,7 @@ impl Host {
 
 fn new_accounts(request: &Request) -> &[(Address, Account)] {
     match &request.operation {
-        Operation::Change(Change::CreateAccounts(new)) => new,
+        Operation::Change(change) => change.new_accounts().unwrap_or_default(),
         _ => &[],
     }
 }

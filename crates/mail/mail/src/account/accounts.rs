@@ -25,12 +25,14 @@ pub(crate) const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
 pub(crate) fn create(
     pages: &mut dyn WritePages,
     new: &[(Address, Account)],
+    folders: &[crate::DefaultFolder],
     now: Time,
 ) -> Result<u32> {
     if new.len() > MAX_NEW_ACCOUNTS {
         let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
         return Err(Stop::over_limit(why));
     }
+    crate::check_default_folders(folders).map_err(|why| Stop::invalid(why.to_string()))?;
     disk_space::require(pages, new.len() as u64 * MAX_HASH_BYTES as u64)?;
     let mut misses = Misses::new(pages);
     for (address, account) in new {
@@ -61,6 +63,7 @@ pub(crate) fn create(
                 arrival: Default::default(),
                 is_partial: false,
                 alias: None,
+                default_folders: folders.to_vec(),
                 naming: Default::default(),
                 validity_stamp: Some(now.timeline),
             };

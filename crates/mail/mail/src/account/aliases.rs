@@ -2,6 +2,7 @@
 
 use candor_store::{Epoch, PAGE_BYTES, ReadPages, WritePages};
 
+use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former};
 use crate::job::{Result, Stop};
 use crate::schema::{Listing, level, records};
@@ -80,6 +81,11 @@ pub(crate) fn edit(pages: &mut dyn WritePages, address: &Address, edit: &NameEdi
         NameEdit::SwapAlias { from, to } => return swap(pages, address, from, to),
         _ => directory::require(pages, address)?,
     };
+    // A listing has room for a name or for those, but not for both.
+    if matches!(edit, NameEdit::SetName { .. }) && !listing.default_folders.is_empty() {
+        Mailbox::open(pages, address)?.store_default_folders(pages)?;
+        listing = directory::require(pages, address)?;
+    }
     listing.naming.has_aliases = true;
     if let NameEdit::SetName { name, version } = edit {
         if listing.naming.version != *version {

@@ -149,7 +149,7 @@ pub(crate) fn revive(
         true => Revival::MadeLocked,
         false => Revival::Made,
     };
-    accounts::create(pages, &[(address.clone(), account)], now)?;
+    accounts::create(pages, &[(address.clone(), account)], &[], now)?;
     let listing = Listing {
         access: Access {
             has_active_script: false,

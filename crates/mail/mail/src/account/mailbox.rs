@@ -6,10 +6,8 @@ use candor_tree::Tree;
 use crate::account::{directory, disk_space, limits};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
-use crate::schema::{
-    Entry, FolderState, Header, Holding, Listing, Named, StoredId, Tally, keys, records,
-};
-use crate::{Address, FolderId, INBOX, Refusal, Uses};
+use crate::schema::{Entry, FolderState, Header, Holding, Listing, keys, records};
+use crate::{Address, FolderId, Refusal};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Mailbox<'a> {
@@ -17,7 +15,7 @@ pub(crate) struct Mailbox<'a> {
     pub quota_bytes: Option<u64>,
     pub inbox: FolderId,
     pub arrival: crate::schema::Arrival,
-    /// Absent until the first change. Until then the mailbox is just an empty INBOX.
+    /// Absent until the first change. Until then the mailbox is just an empty INBOX, and any default folders.
     pub tree: Option<Tree>,
     /// Whoever changes it calls [`Mailbox::save`].
     pub header: Header,
@@ -114,18 +112,7 @@ impl<'a> Mailbox<'a> {
         let tree = listing.root.map(Tree::at);
         let header = match tree {
             Some(tree) => records::require(pages, tree, keys::HEADER)?,
-            None => Header {
-                messages: 0,
-                bytes: 0,
-                overhead_bytes: 0,
-                hint_bytes: 0,
-                folders: Tally::OF_INBOX,
-                subscriptions: Tally::default(),
-                last_folder: listing.inbox,
-                last_stored: StoredId(0),
-                has_long_change: false,
-                last_login_day: 0,
-            },
+            None => listing.first_header()?,
         };
         Ok(Self {
             address,
@@ -157,10 +144,8 @@ impl<'a> Mailbox<'a> {
         disk_space::require(pages, PAGE_BYTES as u64)?;
         let tree = *self.tree.insert(Tree::create(pages)?);
         let mut listing = directory::require(pages, self.address)?;
-        listing.root = Some(tree.root());
+        listing.move_folders_to(pages, tree)?;
         directory::put(pages, self.address, &listing)?;
-        let (id, uses) = (self.inbox, Uses::NONE);
-        Named { id, uses }.add(pages, tree, INBOX)?;
         self.save(pages)?;
         Ok(tree)
     }

@@ -18,6 +18,7 @@ impl Mailbox<'_> {
     ) -> Result<()> {
         let (list, name) = (NameList::Subscriptions, names::new_name(requested)?);
         let key = list.key(&name);
+        self.store_default_folders(pages)?;
         let was_subscribed = match self.tree {
             Some(tree) => tree.get(pages, &key)?.is_some(),
             None => false,

@@ -159,6 +159,8 @@ pub enum Change {
     Retention(RetentionChange),
     /// From level 4 on.
     EditNames(NameEdit),
+    /// Like `CreateAccounts`. Each gets these folders. From level 4 on.
+    CreateAccountsWith(Vec<(Address, Account)>, Vec<DefaultFolder>),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -173,6 +175,14 @@ pub struct FlagChange {
 }
 
 impl Change {
+    /// `None` unless it creates accounts.
+    pub fn new_accounts(&self) -> Option<&[(Address, Account)]> {
+        match self {
+            Self::CreateAccounts(new) | Self::CreateAccountsWith(new, _) => Some(new),
+            _ => None,
+        }
+    }
+
     /// Whether it can remove or overwrite what another change has saved.
     pub fn is_destructive(&self) -> bool {
         match self {
@@ -206,6 +216,7 @@ impl Change {
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
+            | Self::CreateAccountsWith(..)
             | Self::Handover(..)
             | Self::EditNames(NameEdit::ExpectAliases)
             | Self::ConfirmAccounts

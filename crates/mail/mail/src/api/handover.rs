@@ -130,7 +130,7 @@ impl Request {
     /// Whether the database answers it whichever slots it serves.
     pub(crate) fn is_about_database(&self) -> bool {
         match &self.operation {
-            Operation::Change(Change::CreateAccounts(_)) => false,
+            Operation::Change(Change::CreateAccounts(_) | Change::CreateAccountsWith(..)) => false,
             Operation::Query(Query::Slots | Query::Export(_))
             | Operation::Change(Change::Handover(..)) => true,
             _ => self.account.is_anyone(),

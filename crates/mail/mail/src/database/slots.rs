@@ -81,7 +81,7 @@ impl KnownSlots {
             return Verdict::Served;
         }
         let created = match &request.operation {
-            Operation::Change(Change::CreateAccounts(new)) => &new[..],
+            Operation::Change(change) => change.new_accounts().unwrap_or_default(),
             _ => &[],
         };
         let mut verdict = Verdict::Served;

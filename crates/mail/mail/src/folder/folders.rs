@@ -110,7 +110,9 @@ impl Mailbox<'_> {
         self.require_unheld(id)?;
         let folder = match self.tree {
             Some(tree) => records::get(pages, tree, &keys::folder(id))?,
-            None => (id == self.inbox).then(|| FolderState::new(id)),
+            None => (self.inbox.0..=self.header.last_folder.0)
+                .contains(&id.0)
+                .then(|| FolderState::new(id)),
         };
         match folder.ok_or(Refusal::NoSuchFolder)? {
             folder if folder.is_closed() && !self.shows_closed_folders => {

@@ -7,7 +7,7 @@ use crate::folder::names::MAX_NAMES;
 use crate::job::{Result, Stop, Stride};
 use crate::schema::keys::NameList;
 use crate::schema::{Named, records};
-use crate::{Answer, INBOX, ListedName, Uses};
+use crate::{Answer, ListedName, Uses};
 
 /// What the common mail apps call the folders that they create without saying what they are for.
 const USUAL_NAMES: [(Uses, &[&str]); 5] = [
@@ -58,23 +58,25 @@ impl Mailbox<'_> {
         with_subscriptions: bool,
         with_all_folders: bool,
     ) -> Result<Vec<ListedName>> {
-        let entry = |name, folder: Option<Named>, is_subscribed| ListedName {
-            name,
-            is_folder: folder.is_some(),
-            is_subscribed,
-            uses: folder.map_or(Uses::NONE, |folder| folder.uses),
-        };
         let Some(tree) = self.tree else {
-            return Ok(vec![entry(INBOX.into(), self.named(pages, INBOX)?, false)]);
+            let mut first = self.first_folders(pages)?;
+            first.sort_by_cached_key(|it| NameList::Folders.key(&it.name));
+            let folders = first
+                .iter()
+                .map(|it| (NameList::Folders.key(&it.name), it.named));
+            let subscribed = first
+                .iter()
+                .filter(|it| with_subscriptions && it.is_subscribed);
+            let subscriptions = subscribed.map(|it| NameList::Subscriptions.key(&it.name));
+            return merge(folders.collect(), &Vec::from_iter(subscriptions));
         };
         let mut subscriptions = Vec::new();
         if with_subscriptions {
             let all = NameList::Subscriptions.all();
             subscriptions = records::keys(pages, tree, all, MAX_NAMES as usize)?;
         }
-        let mut subscriptions = subscriptions.iter().peekable();
 
-        let (mut folders, mut ahead) = (Vec::new(), subscriptions.clone());
+        let (mut folders, mut ahead) = (Vec::new(), subscriptions.iter().peekable());
         let mut cursor = tree.forward(NameList::Folders.all());
         while let Some((key, value)) = cursor.next(pages)? {
             if folders.len() == MAX_NAMES as usize {
@@ -91,23 +93,35 @@ impl Mailbox<'_> {
                 folders.push((key.to_vec(), folder));
             }
         }
-        give_usual_uses(&mut folders);
+        merge(folders, &subscriptions)
+    }
+}
 
-        let mut listed = Vec::with_capacity(folders.len());
-        for (key, folder) in folders {
-            let place = NameList::place(&key);
-            while let Some(other) = subscriptions.next_if(|it| NameList::place(it) < place) {
-                listed.push(entry(NameList::parse(other)?, None, true));
-            }
-            let subscription = subscriptions.next_if(|it| NameList::place(it) == place);
-            let name = NameList::parse(&key)?;
-            listed.push(entry(name, Some(folder), subscription.is_some()));
-        }
-        for other in subscriptions {
+/// Both come by their keys, in order.
+fn merge(mut folders: Vec<(Vec<u8>, Named)>, subscriptions: &[Vec<u8>]) -> Result<Vec<ListedName>> {
+    let entry = |name, folder: Option<Named>, is_subscribed| ListedName {
+        name,
+        is_folder: folder.is_some(),
+        is_subscribed,
+        uses: folder.map_or(Uses::NONE, |folder| folder.uses),
+    };
+    let mut subscriptions = subscriptions.iter().peekable();
+    give_usual_uses(&mut folders);
+
+    let mut listed = Vec::with_capacity(folders.len());
+    for (key, folder) in folders {
+        let place = NameList::place(&key);
+        while let Some(other) = subscriptions.next_if(|it| NameList::place(it) < place) {
             listed.push(entry(NameList::parse(other)?, None, true));
         }
-        Ok(listed)
+        let subscription = subscriptions.next_if(|it| NameList::place(it) == place);
+        let name = NameList::parse(&key)?;
+        listed.push(entry(name, Some(folder), subscription.is_some()));
     }
+    for other in subscriptions {
+        listed.push(entry(NameList::parse(other)?, None, true));
+    }
+    Ok(listed)
 }
 
 /// A use that no folder was created with goes to the oldest that has a usual name for it. So it

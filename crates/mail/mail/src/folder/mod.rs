@@ -1,6 +1,7 @@
 //! Folders: their names, counters, UID sets and UIDVALIDITYs.
 
 pub(crate) mod conversion;
+mod defaults;
 pub(crate) mod expunges;
 pub(crate) mod flag_runs;
 pub(crate) mod folder_edit;

@@ -74,17 +74,18 @@ impl Named {
 /// The names given to these are canonical, except where they come straight from a request.
 impl Mailbox<'_> {
     pub fn named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Option<Named>> {
-        let (id, uses) = (self.inbox, Uses::NONE);
         match self.tree {
             Some(tree) => records::get(pages, tree, &NameList::Folders.key(name)),
-            None => Ok((name == INBOX).then_some(Named { id, uses })),
+            None => Ok((self.first_folders(pages)?.into_iter())
+                .find_map(|it| (it.name == name).then_some(it.named))),
         }
     }
 
     /// Whether the name is a folder's, or is implied by one.
     pub fn is_in_hierarchy(&self, pages: &mut dyn ReadPages, name: &str) -> Result<bool> {
         let Some(tree) = self.tree else {
-            return Ok(name == INBOX);
+            let (folders, parent) = (self.first_folders(pages)?, format!("{name}{SEPARATOR}"));
+            return Ok((folders.iter()).any(|it| it.name == name || it.name.starts_with(&parent)));
         };
         let mut family = tree.forward(NameList::Folders.family(name));
         Ok(family.next(pages)?.is_some())

@@ -48,6 +48,7 @@ impl Listing {
             oldest_arrivals: _,
             is_partial: _,
             alias: _,
+            default_folders: _,
             naming: _,
             validity_stamp: _,
             validity_shift: _,

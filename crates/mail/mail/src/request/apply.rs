@@ -52,7 +52,11 @@ pub(super) fn apply(
     };
     match change {
         Change::CreateAccounts(new) => {
-            let created = accounts::create(pages, new, now)?;
+            let created = accounts::create(pages, new, &[], now)?;
+            return Ok(Some(Answer::Created(created)));
+        }
+        Change::CreateAccountsWith(new, folders) => {
+            let created = accounts::create(pages, new, folders, now)?;
             return Ok(Some(Answer::Created(created)));
         }
         &Change::RaiseLevel { to } => {
@@ -79,12 +83,14 @@ pub(super) fn apply(
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
+            mailbox.store_default_folders(pages)?;
             let start = mailbox.start_of_removal(pages, name)?;
             let task = mailbox.begin_removal(pages, name)?;
             return begin_at(pages, mailbox, task, start);
         }
         Change::RenameFolder { from, to } => {
             let mut mailbox = open(pages)?;
+            mailbox.store_default_folders(pages)?;
             let task = mailbox.begin_renaming(pages, from, to)?;
             return begin(pages, mailbox, task);
         }

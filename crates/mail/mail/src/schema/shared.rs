@@ -6,7 +6,7 @@ use super::Spent;
 use super::records::Record;
 use super::tagged::{fields, record, variants};
 use crate::{Access, Account, Address, AppPassword, FolderId, Namespace, Owner};
-use crate::{AccountId, Alias, Naming};
+use crate::{AccountId, Alias, DefaultFolder, Naming};
 
 record! {
     /// An account or an alias, in the directory.
@@ -32,6 +32,8 @@ record! {
         50 => alias: Option<Alias>,
         /// Level 4.
         51 => naming: Naming,
+        /// Level 4. Only until it has a tree. Their ids follow that of INBOX.
+        52 => default_folders: Vec<DefaultFolder>,
         10 => namespace: Namespace,
         /// The root of its second tree, from level 3 on. See `summaries`.
         20 => summaries: Option<PageId>,
@@ -87,6 +89,7 @@ record! {
 fields!(Account { 1 => password_hash, 2 => quota_bytes });
 fields!(AccountId { 1 => inbox, 2 => created_in });
 fields!(Alias { 1 => account, 2 => id, 3 => claimed_at });
+fields!(DefaultFolder { 1 => name, 2 => uses, 3 => is_subscribed });
 fields!(Naming { 1 => has_aliases, 2 => name, 3 => version });
 fields!(Access { 1 => is_suspended, 2 => app_passwords, 3 => has_active_script });
 fields!(AppPassword { 1 => name, 2 => digest, 3 => created_unix_seconds });

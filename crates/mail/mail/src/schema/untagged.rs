@@ -175,6 +175,7 @@ layouts! {
             arrival: Default::default(),
             is_partial: false,
             alias: None,
+            default_folders: Vec::new(),
             naming: Default::default(),
             validity_stamp: (inbox >= FIRST_LIFTED_ID).then_some(Epoch(0)),
             namespace: crate::Namespace::PLAIN,

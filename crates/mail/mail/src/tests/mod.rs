@@ -7,6 +7,7 @@ mod bulk_costs;
 mod comparison;
 mod costs;
 mod crossings;
+mod default_folders;
 mod exactly_once;
 mod filters;
 mod forged;

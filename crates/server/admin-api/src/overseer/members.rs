@@ -97,6 +97,12 @@ impl Overseer {
             host.keyring().add(&known.link_keys);
             known.removed.iter().for_each(|&it| host.remove_node(it));
             (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
+            if let Some(order) = &known.default_folders {
+                // It was checked before it was recorded.
+                host.set_default_folders(
+                    crate::default_folders::parse(&order.folders).unwrap_or_default(),
+                );
+            }
             has_changed
         });
     }

@@ -56,6 +56,8 @@ pub(super) fn all() -> Vec<Route> {
         route("GET /v1/aliases/{alias}", Helpdesk, names::listing::show, "Show an alias"),
         route("PUT /v1/aliases/{alias}", Admin, names::aliases::add, "Add an alias").takes::<names::aliases::AliasTarget>(),
         route("DELETE /v1/aliases/{alias}", Admin, names::aliases::delete, "Delete an alias"),
+        route("GET /v1/default-folders", ReadOnly, default_folders::show, "Show the folders of new accounts"),
+        route("PUT /v1/default-folders", Admin, default_folders::set, "Set the folders of new accounts").takes::<default_folders::DefaultFolders>(),
         route("POST /v1/scripts/check", Admin, scripts::check, "Check a Sieve script").takes::<scripts::CheckScript>(),
 
         route("GET /v1/holds", Admin, holds::list, "List the accounts that are under a legal hold"),

@@ -175,7 +175,9 @@ impl LateChanges {
     pub fn note_record(&mut self, call: &Call, end: Position) {
         match &call.request.operation {
             Operation::Change(change) if change.is_about_upload() => {}
-            Operation::Change(Change::CreateAccounts(accounts)) => {
+            Operation::Change(
+                Change::CreateAccounts(accounts) | Change::CreateAccountsWith(accounts, _),
+            ) => {
                 let keys = accounts.iter().map(|(address, _)| address.key());
                 for key in keys.flat_map(|key| [key, other_part(key)]) {
                     self.note_change(key, end);
