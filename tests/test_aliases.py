@@ -163,9 +163,10 @@ class Aliases(NamesCase):
         self.assertEqual((re.findall(r"line (\d+):", done.stderr), self.aliases()), (["2", "3", "1104"], []))
         self.assertIn("created: 1100,", self.succeed("alias import", self.write("good", lines)))
         again = self.write("again", [*lines[:5], f"{ANN} {ANN}", f"{BOB} {ANN}"])
-        self.assertIn("created: 0, existed already: 6, left out: 1", self.refuse("is an account", "alias import", again))
+        counts = self.refuse("is an account", "alias import", again)
+        self.assertIn("created: 0, existed already: 6, left out: 1", counts)
         self.succeed("user rename", CY, NEW)
-        self.succeed("database grow", "--to", 4)
+        self.succeed("database grow", "--to", 2)
         self.flush()
         for cluster in (self.cluster, self.restore("restored")):
             self.cluster = cluster
@@ -228,9 +229,11 @@ class Renames(NamesCase):
         self.assertEqual(len(list(self.folder.glob("maildir/[cn][ue][rw]/*"))), 3)
 
         def told():
-            return {(it.get("action", it["event"]), it.get("account_name")) for it in events.history(node, NEW)["events"]}
+            found = events.history(node, NEW)["events"]
+            return {(it.get("action", it["event"]), it.get("account_name")) for it in found}
 
-        wanted = {("delivery", None), *((it, NEW) for it in ("delivery", "login", "Rename an account", "Set the quota"))}
+        since = ("delivery", "login", "Rename an account", "Set the quota")
+        wanted = {("delivery", None), *((it, NEW) for it in since)}
         wait_until(lambda: wanted <= told(), told)
         self.succeed("user delete", NEW)
         wait_until(lambda: ("Delete an account", NEW) in told() and ("login", NEW) not in told(), told)

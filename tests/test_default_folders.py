@@ -5,7 +5,7 @@ import contextlib
 from harness import mail
 from harness.cluster import PASSWORD
 from harness.system import wait_until
-from test_aliases import ANN, BOB, CY, NEW, NamesCase
+from test_aliases import ANN, BOB, CY, INFO, NEW, NamesCase
 
 GIVEN = {"INBOX": set(), "Sent": {r"\Sent", r"\Subscribed"}, "Bin": {r"\Trash", r"\Subscribed"}, "Notes": set()}
 
@@ -26,7 +26,8 @@ class DefaultFolders(NamesCase):
     def test_only_new_accounts_get_them_and_they_outlast_growth_and_a_migration(self):
         last = self.start(databases=1, users=1).nodes[2]
         self.assertIn("only INBOX", self.succeed("user default-folders"))
-        for why, *folders in [("twice", "inbox"), ("empty level", "a//b"), ("not one of", "a=b"), ("at most", *range(17))]:
+        bad = [("twice", "inbox"), ("empty level", "a//b"), ("not one of", "a=b"), ("at most", *range(17))]
+        for why, *folders in bad:
             self.refuse(why, "user default-folders", *folders)
         self.succeed("user default-folders", "Sent=sent", "Bin=trash", "--unsubscribed", "Notes")
         wait_until(lambda: (last.data / "members").exists() and b"Notes" in (last.data / "members").read_bytes(), "it")
@@ -47,8 +48,8 @@ class DefaultFolders(NamesCase):
                 source.ok(command)
             source.ok("APPEND Bin", mail.message("thrown away"))
         url = f"imap://{last.entry['imap']}"
-        self.succeed("user rename", BOB, "moved@example.test")
-        self.succeed("migrate", "moved@example.test", "--from", url, "--source-user", ANN, "--source-password", PASSWORD)
-        self.assertEqual(self.folders("moved@example.test"), GIVEN | {"Sent": set(), "Outgoing": {r"\Sent"}})
+        self.succeed("user rename", BOB, INFO)
+        self.succeed("migrate", INFO, "--from", url, "--source-user", ANN, "--source-password", PASSWORD)
+        self.assertEqual(self.folders(INFO), GIVEN | {"Sent": set(), "Outgoing": {r"\Sent"}})
         for look in (self.validities, lambda user: self.bodies(user, "Bin")):
-            self.assertEqual(look("moved@example.test"), look(ANN))
+            self.assertEqual(look(INFO), look(ANN))

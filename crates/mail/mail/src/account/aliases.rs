@@ -22,7 +22,7 @@ impl Listing {
 /// |---|---|
 /// | that account, or one that a restore made of it | its listing |
 /// | the record of that account's deletion | `NoSuchAccount` |
-/// | an account that was added after a forcing or a restore may have undone that one | `AccountsInDoubt` |
+/// | another, and a forcing, a restore or a lost page may have undone that one | `AccountsInDoubt` |
 /// | anything else | `NoSuchAccount` |
 ///
 /// While the database's accounts are in doubt, each refusal is `AccountsInDoubt`.
@@ -45,9 +45,8 @@ pub(crate) fn look_up(
         if line.contains(&id) && line.contains(&present) {
             return Ok(listing);
         }
-        may_be_replaced = !line.contains(&id)
-            && present.created_in != id.created_in
-            && doubt::may_lack_history(pages, &listing, timeline)?;
+        may_be_replaced =
+            !line.contains(&id) && doubt::may_lack_history(pages, &listing, timeline)?;
     }
     match may_be_replaced || !doubt::are_confirmed(pages, timeline)? {
         true => Err(Refusal::AccountsInDoubt.into()),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{Operation, Refusal};
+use candor_mail::{Flags, Operation, Refusal};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
@@ -98,8 +98,9 @@ fn share_copies(recipients: &[Recipient], verdicts: &mut [Verdict]) -> Vec<(usiz
             continue;
         };
         filings.retain(|filing| {
+            let is_doomed = filing.flags.system & Flags::DELETED != 0;
             let earlier = filers
-                .entry((&recipient.account, filing.folder.clone()))
+                .entry((&recipient.account, filing.folder.clone(), is_doomed))
                 .or_default();
             let twin = (earlier.iter().copied()).find(|&it| recipients[it].is_twin_of(recipient));
             match twin {
