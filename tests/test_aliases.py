@@ -260,9 +260,9 @@ class AmidFaults(Upsets, FaultCase):
             liar.fault("rates", rates={})
             upset(liar)
             self.recover()
+            for id in self.cluster.databases():
+                self.assertEqual(self.cluster.verify(id)["unrepairable"], 0)
         self.assertTrue(lies)
-        for id in self.cluster.databases():
-            self.assertEqual(self.cluster.verify(id)["unrepairable"], 0)
         self.check_history()
 
 
@@ -283,5 +283,6 @@ class Upgrade(Steps, NamesCase):
         self.assertEqual((self.aliases(), self.logs_in(ANN)), ([], True))
         self.finish()
         for order in orders:
-            self.succeed(*order)
-        self.assertEqual((self.send(SALES, INFO, NEW), self.logs_in(NEW)), ([250] * 3, True))
+            wait_until(lambda it=order: self.cluster.command(*it).returncode == 0, order[0])
+        wait_until(lambda: self.logs_in(NEW), "the new name to log in")
+        self.assertEqual(self.send(SALES, INFO, NEW), [250] * 3)

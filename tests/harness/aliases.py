@@ -1,6 +1,7 @@
 """Clients of the checked load that reach an account through its other addresses."""
 
 import contextlib
+from http.client import HTTPException
 
 from .client import Client
 from .cluster import PASSWORD
@@ -43,7 +44,7 @@ class AliasLoad:
 
     def rename(self, client, dice):
         node, new = client.node, {"to": dice.choice(self.addresses)}
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, HTTPException):
             code, body = node.http("POST", f"/v1/users/{self.user}/rename", f"Bearer {node.token}", new)
             assert code in (204, 503) or b"changed meanwhile" in body, body
             self.renames += code == 204

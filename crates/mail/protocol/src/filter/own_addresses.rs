@@ -11,8 +11,8 @@ use crate::MailService;
 
 /// Of addresses that may be another account's, and of the names in each. The rest count as a loop.
 const MAX_LOOKUPS: usize = 4;
-/// Only a vacation response depends on it, and no mail waits long for that.
-const ALIAS_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for a failover. Only a vacation response depends on it, so no mail is put off for it.
+const ALIAS_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Filtering {
     /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.
