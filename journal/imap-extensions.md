@@ -31,7 +31,7 @@ Two other ways were not built. A switch that is off would help nobody. Skipping 
 
 A compressing session with a selected folder takes 57 to 58 KiB, and a plain one 2 to 12 (the growth of a node's anonymous memory over batches of 400 sessions, without TLS).
 
-**OBJECTID** is not offered. The stored id looked like an EMAILID, since copies share it. But its counter goes back with the database after a forced activation,
+**OBJECTID** came [later](object-ids.md). The stored id looked like an EMAILID, since copies share it. But its counter goes back with the database after a forced activation,
 a restore, or a start at which every disk forgot. UIDs are protected then, by a new UIDVALIDITY or a skip, and stored ids are not. A client that caches by EMAILID would show
 another message's body. Adding today's timeline would change the ids of mail that survived, and would miss the third case. A hash of the content is always right, but reads
 the whole message at each FETCH. It needs either a stored hash, or a counter that skips.

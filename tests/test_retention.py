@@ -1,4 +1,4 @@
-"""Legal holds keep what is deleted, and Trash and Junk expire."""
+"""Legal holds keep what is deleted, Trash and Junk expire, and no id of deleted mail comes again."""
 
 import contextlib
 import time
@@ -9,7 +9,7 @@ from harness.case import ClusterCase, FaultCase
 from harness.clock import YEAR, Clock
 from harness.cluster import CANDOR, address
 from harness.pop3 import Pop3
-from harness.retention import Shredder, kept_mail, shown_mail
+from harness.retention import Shredder, kept_mail, object_ids, shown_mail
 from harness.skewed import SkewedLoad
 from harness.system import wait_until
 from harness.upsets import Upsets
@@ -152,6 +152,7 @@ class UnderFaults(Retaining, Upsets, FaultCase):
         self.run_ok("hold place", user)
         self.run_ok("expiry set", "--trash", "1s", "--junk", "1d", "--allow-short")
         first, junk = (self.save(user, it)[1] for it in ("Trash", "Junk"))
+        junk_ids = object_ids(self.cluster.living().imap(user), "Junk")
         shredders = [Shredder(load.history, user, it) for it in self.cluster.nodes]
         for shredder in shredders:
             load.spawn(load.repeat, Shredder.step, shredder)
@@ -176,3 +177,6 @@ class UnderFaults(Retaining, Upsets, FaultCase):
         print(f"{len(saved)} saved, {len(kept)} kept, {sum(it[0] == 'Trash' for it in kept)} of them by expiry")
         self.assertTrue(len(saved) > 1 and saved <= set(found) <= tried and len(found) == len(set(found)))
         self.assertEqual(shown_mail(self.cluster, user, "Junk"), [junk])
+        self.assertEqual(object_ids(self.cluster.living().imap(user), "Junk"), junk_ids)
+        emails = [it for shredder in shredders for it in shredder.ids if it.startswith("M")]
+        self.assertTrue(0 < len(emails) == len(set(emails)))

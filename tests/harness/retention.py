@@ -24,12 +24,19 @@ def shown_mail(cluster, user, folder):
         return [mail.without_trace(it) for it in session.bodies(folder).values()]
 
 
+def object_ids(session, folder):
+    """Selects the folder, and gives its id and those of its messages."""
+    session.ok(f"SELECT {folder}")
+    emails = [it["EMAILID"][0] for it in session.ok("UID FETCH 1:* EMAILID").fetched()]
+    return [session.ok(f"STATUS {folder} (MAILBOXID)").parsed("STATUS")[0][-1][1][0], *emails]
+
+
 class Shredder(Client):
     """Saves a message, and gets rid of it. `saved` has those that were acknowledged, and `tried` all."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.tried, self.saved = [], []
+        self.tried, self.saved, self.ids = [], [], []
 
     def step(self, dice):
         self.log_in()
@@ -40,5 +47,6 @@ class Shredder(Client):
             self.imap.ok(f"CREATE {name}")
             self.imap.ok(f"APPEND {name}", self.tried[-1])
             self.saved.append(self.tried[-1])
-            for command in (f"SELECT {name}", *dice.choice(ways), "UNSELECT", f"DELETE {name}"):
+            self.ids += object_ids(self.imap, name)
+            for command in (*dice.choice(ways), "UNSELECT", f"DELETE {name}"):
                 self.imap.ok(command)

@@ -176,6 +176,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "IDLE\r\nDONE\r\nIDLE\r\nNOOP\r\nUNSELECT\r\nIDLE\r\ndone",
         "FETCH 1:* (BINARY[] BINARY.PEEK[1]<2.9> BINARY.SIZE[2.1] BINARY.SIZE[])",
         "APPEND a {2+}\r\na\n (\\Seen) ~{37}\r\nContent-Transfer-Encoding: binary\n\n\0\n {1+}\r\nb",
+        "FETCH 1:* (EMAILID THREADID)\r\nSEARCH OR EMAILID M0 THREADID T0\r\nSTATUS INBOX (MAILBOXID)",
         "FETCH 1:* (SAVEDATE PREVIEW (LAZY))\r\nSEARCH SAVEDATESUPPORTED SAVEDON 4-Jan-2027",
         "FETCH 2 FULL\r\nFETCH 3 RFC822\r\nCHECK\r\nUNSELECT",
         "SEARCH CHARSET UTF-8 OR (TEXT hello SINCE 1-Jan-2020) NOT HEADER Cc {1}\r\nc",

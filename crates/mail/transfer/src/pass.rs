@@ -200,6 +200,8 @@ impl MigrationPass<'_> {
         }
 
         begin(steps, folder).await?;
+        // A folder that is begun afresh may have got a new id.
+        let id = folder.here.as_ref().ok_or(NOT_BEGUN)?.folder.id;
         let name = &here.folder.name;
         let mut closed = ClosedFolder { steps, id, name };
         outcome.hidden += delta.expunged.len() as u64;

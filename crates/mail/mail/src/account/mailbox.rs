@@ -25,6 +25,8 @@ pub(crate) struct Mailbox<'a> {
     pub skips: u64,
     /// What the entries that a change adds get as their time of saving.
     pub saving_unix_seconds: u64,
+    /// For the messages that a change stores: see [`Entry::id_salt`].
+    pub id_salt: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,
     /// Present if it was opened beside a long change.
@@ -124,6 +126,7 @@ impl<'a> Mailbox<'a> {
             shows_closed_folders: false,
             skips: 0,
             saving_unix_seconds: 0,
+            id_salt: 0,
             is_salvaged: false,
             holding: None,
             is_under_legal_hold: listing.held_since().is_some(),

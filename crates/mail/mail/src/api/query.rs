@@ -130,4 +130,6 @@ pub enum Query {
     Profile(Option<AccountId>),
     /// `NamedRecipient`, of the account to which an alias with that id leads. From level 4 on.
     RecipientOfAlias(AccountId),
+    /// `EmailIds`, of the first of `uids` that exist. From level 4 on.
+    EmailIds { folder: FolderId, uids: UidSet },
 }

@@ -123,6 +123,11 @@ pub enum Answer {
         /// With its name, if it has been renamed.
         identity: Box<(Incarnation, Option<Address>)>,
     },
+    /// Ask again for the UIDs from `next` on.
+    EmailIds {
+        ids: Vec<(Uid, ObjectId)>,
+        next: Option<Uid>,
+    },
 }
 
 /// What has become of an account that existed at some time.

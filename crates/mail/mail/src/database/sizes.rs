@@ -43,6 +43,7 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
             ..
         } => source.len(),
         Answer::Exported(found) => found.bytes(),
+        Answer::EmailIds { ids, .. } => size_of_val(&ids[..]),
         Answer::SaveDates { dates, .. } => size_of_val(&dates[..]),
         Answer::Summaries(it) => it.found.iter().map(|it| it.bytes.len()).sum(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),

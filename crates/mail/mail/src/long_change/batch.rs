@@ -92,12 +92,13 @@ impl Batch {
             }
             pages.charge(2 * CHANGE_WORK + message.flags.keywords.len());
             let new = self.unspool(pages, tree, message, &mut offset)?;
-            let entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
-            edit.add_as(
-                pages,
-                Uid(self.first.0 + (done.len() + index) as u32),
-                entry,
-            )?;
+            let mut entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
+            let uid = Uid(self.first.0 + (done.len() + index) as u32);
+            // A step does not know the count of skips. But no other message is ever in this place.
+            if crate::schema::level::allows(pages, crate::OBJECT_IDS_LEVEL)? {
+                entry.id_salt = u64::from(self.folder.0) << u32::BITS | u64::from(uid.0);
+            }
+            edit.add_as(pages, uid, entry)?;
             if let Some((upload, _)) = message.uploaded {
                 uploads::release(pages, tree, upload)?;
             }

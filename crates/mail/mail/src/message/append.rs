@@ -64,6 +64,7 @@ impl Mailbox<'_> {
             structure_bytes: message.structure.len() as u32,
             stored: self.header.last_stored,
             saved_unix_seconds: self.saving_unix_seconds,
+            id_salt: self.id_salt,
         })
     }
 }

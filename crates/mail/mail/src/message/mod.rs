@@ -2,10 +2,10 @@
 
 pub(crate) mod adjacent;
 pub(crate) mod append;
+mod columns;
 pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod filing;
 pub(crate) mod flags;
-mod save_dates;
 pub(crate) mod stored;
 pub(crate) mod uploads;

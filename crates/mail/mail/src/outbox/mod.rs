@@ -164,6 +164,7 @@ impl Mailbox<'_> {
                 Entry {
                     modseq,
                     saved_unix_seconds: self.saving_unix_seconds,
+                    id_salt: self.id_salt,
                     ..entry
                 },
             )?;

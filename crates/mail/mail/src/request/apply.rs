@@ -31,11 +31,13 @@ pub(super) fn apply(
         _ => true,
     };
     let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
+    let has_object_ids = level::allows(pages, crate::OBJECT_IDS_LEVEL)?;
     // It serves one opening. An account's first change gives it a tree, and so another listing.
     let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
         let mut mailbox = Mailbox::open_for(pages, address, fresh_listing.take(), change)?;
         mailbox.saving_unix_seconds = saving_unix_seconds;
+        mailbox.id_salt = u64::from(has_object_ids) * mailbox.arrival.skips(now.skips);
         mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
         mailbox.invite_sweep(pages, change).map(|()| mailbox)
     };

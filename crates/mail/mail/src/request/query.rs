@@ -153,6 +153,9 @@ pub(crate) fn query(
             })?;
             Answer::Matching { uids, next }
         }
+        Query::EmailIds { folder, uids } => {
+            open(pages)?.email_ids(pages, *folder, uids, timeline)?
+        }
         Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
         Query::Marked { folder } => {
             let mailbox = open(pages)?;

@@ -24,6 +24,9 @@ pub(crate) struct Entry {
     pub stored: StoredId,
     /// When it came into this folder. Zero if that was below level 3.
     pub saved_unix_seconds: u64,
+    /// Level 4. Tells the message from one that had its stored id in commits that were forgotten.
+    /// It is the count of skips when it was stored, and so most often zero. Copies keep it.
+    pub id_salt: u64,
 }
 
 record! {

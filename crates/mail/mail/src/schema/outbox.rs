@@ -32,6 +32,7 @@ impl Queued {
     pub fn entry(&self) -> Entry {
         Entry {
             saved_unix_seconds: 0,
+            id_salt: 0,
             modseq: ModSeq::default(),
             flags: Flags::default(),
             date: InternalDate {

@@ -78,6 +78,7 @@ impl Stored for Entry {
         write_date(out, self.date);
         write(out, (self.bytes, self.structure_bytes, self.stored.0));
         self.saved_unix_seconds.write_all(1, out);
+        self.id_salt.write_all(2, out);
     }
 
     fn decode(bytes: &[u8]) -> Decoded<Self> {
@@ -90,10 +91,12 @@ impl Stored for Entry {
             structure_bytes: from.take()?,
             stored: StoredId(from.take()?),
             saved_unix_seconds: 0,
+            id_salt: 0,
         };
-        read_fields!(from.0, 1 => saved_unix_seconds,);
+        read_fields!(from.0, 1 => saved_unix_seconds, 2 => id_salt,);
         Ok(Self {
             saved_unix_seconds,
+            id_salt,
             ..entry
         })
     }

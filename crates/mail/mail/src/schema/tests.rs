@@ -49,6 +49,7 @@ fn entry() -> Entry {
         structure_bytes: 300,
         stored: StoredId(9),
         saved_unix_seconds: 0,
+        id_salt: 0,
     }
 }
 

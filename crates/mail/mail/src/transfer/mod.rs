@@ -188,6 +188,9 @@ impl Transfer<'_, '_> {
         if folder.uid_next < before.uid_next {
             listing.end_sessions();
             directory::put(pages, self.address, &listing)?;
+            if validity != crate::folder::validity::original(&before) {
+                folder.id = self.mailbox.renew_folder_id(pages, &name)?;
+            }
         }
         folder.origin = Some(Origin {
             validity,

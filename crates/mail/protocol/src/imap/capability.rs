@@ -2,7 +2,7 @@
 
 use super::Settings;
 use super::connection::Connection;
-use super::save_dates::LEVEL_OF_SAVE_DATES;
+use super::further_items::LEVEL_OF_FURTHER_ITEMS;
 use crate::{Tls, Transport};
 
 #[rustfmt::skip]
@@ -47,7 +47,7 @@ pub fn text(settings: &Settings, level: u64) -> String {
     for name in ALWAYS {
         text.extend([" ", name]);
     }
-    text.extend((level >= LEVEL_OF_SAVE_DATES).then_some(" SAVEDATE"));
+    text.extend((level >= LEVEL_OF_FURTHER_ITEMS).then_some(" OBJECTID SAVEDATE"));
     let limit = settings.max_message_bytes;
     text.extend([" APPENDLIMIT=", itoa::Buffer::new().format(limit)]);
     text

@@ -52,6 +52,18 @@ impl<S: MailService> User<S> {
         }
     }
 
+    /// As a response code or an item of STATUS.
+    pub fn mailbox_id(&self, folder: &candor_mail::Folder) -> String {
+        format!(
+            "MAILBOXID ({})",
+            self.incarnation.folder_object_id(&self.account, folder)
+        )
+    }
+
+    pub fn has_object_ids(&self) -> bool {
+        self.service.level() >= candor_mail::OBJECT_IDS_LEVEL
+    }
+
     pub fn reader(&self) -> &Arc<Reader> {
         (self.reader).get_or_init(|| self.outflow.reader(&self.account))
     }

@@ -1,9 +1,9 @@
-//! PREVIEW, SAVEDATE and the limit on compressing sessions.
+//! PREVIEW, SAVEDATE, OBJECTID and the limit on compressing sessions.
 
 use candor_mail::{Answer, Change, Operation, Query};
 use candor_protocol::imap::{CompressionLimit, Settings};
 
-use crate::support::{World, change};
+use crate::support::{Client, World, change};
 
 #[tokio::test(start_paused = true)]
 async fn a_preview_is_the_first_visible_text_and_marks_nothing() {
@@ -112,4 +112,61 @@ async fn a_session_beyond_the_limit_goes_on_without_compression() {
     first.send([0xff]).await;
     first.session.await.unwrap();
     second.run("COMPRESS DEFLATE").await;
+}
+
+/// The ids that follow this label in a command's responses.
+async fn object_ids(client: &mut Client, command: &str, label: &str) -> Vec<String> {
+    let (text, label) = (client.run(command).await, format!("{label} ("));
+    let after_labels = text.split(&label).skip(1);
+    after_labels
+        .map(|it| it.split(')').next().unwrap().to_owned())
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_has_one_id_in_every_response_until_it_is_deleted() {
+    let (_world, mut client) = World::with_messages(0).await;
+    let id = object_ids(&mut client, "CREATE a", "a OK [MAILBOXID").await;
+    assert_eq!(id.len(), 1);
+    client.run("RENAME a b").await;
+    for command in [
+        "STATUS b (MESSAGES MAILBOXID UIDNEXT)",
+        "LIST \"\" b RETURN (STATUS (MAILBOXID))",
+        "EXAMINE b",
+        "SELECT b",
+    ] {
+        assert_eq!(
+            object_ids(&mut client, command, "MAILBOXID").await,
+            id,
+            "{command}"
+        );
+    }
+    client.run("DELETE b").await;
+    let next = object_ids(&mut client, "CREATE b", "MAILBOXID").await;
+    assert_ne!(next[0], id[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_is_found_by_the_id_that_its_copies_share() {
+    let (_world, mut client) = World::with_messages(2).await;
+    client.run("COPY 1 INBOX").await;
+    let ids = object_ids(&mut client, "FETCH 1:* (EMAILID SAVEDATE)", "EMAILID").await;
+    assert!(ids[0] == ids[2] && ids[0] != ids[1]);
+    client
+        .check("FETCH 1 THREADID", &["* 1 FETCH (THREADID NIL)", "a OK"])
+        .await;
+    for (key, found) in [
+        (format!("EMAILID {}", ids[0]), "1 3"),
+        (format!("NOT EMAILID {}", ids[0]), "2"),
+        (format!("OR THREADID {} EMAILID {}", ids[0], ids[1]), "2"),
+        (format!("NOT EMAILID {}", ids[0].to_lowercase()), "1 2 3"),
+    ] {
+        client
+            .check(
+                &format!("SEARCH {key}"),
+                &[&format!("* SEARCH {found}"), "a OK"],
+            )
+            .await;
+    }
+    client.check("SEARCH EMAILID", &["a BAD"]).await;
 }

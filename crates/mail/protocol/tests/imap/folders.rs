@@ -88,6 +88,7 @@ async fn select_and_status_describe_the_folder() {
         "* OK [UNSEEN 2] First unseen",
         &validity,
         "* OK [UIDNEXT 3] Next UID",
+        "* OK [MAILBOXID (Fd70bf63e580283e7c92defea8e870b6e)] Id",
         "* OK [HIGHESTMODSEQ 3] Told up to here",
         "a OK [READ-WRITE]",
     ];

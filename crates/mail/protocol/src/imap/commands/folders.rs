@@ -1,6 +1,6 @@
 //! CREATE, DELETE, RENAME, SUBSCRIBE, UNSUBSCRIBE and NAMESPACE.
 
-use candor_mail::{Answer, Change, INBOX};
+use candor_mail::{Answer, Change, INBOX, Operation, Query};
 
 use crate::imap::connection::Connection;
 use crate::imap::names::{announce, put_namespace, stored_name};
@@ -50,6 +50,10 @@ pub async fn change(
             (Change::Unsubscribe { name }, None)
         }
     };
+    let created = match &change {
+        Change::CreateFolder { name, .. } if user.has_object_ids() => Some(name.clone()),
+        _ => None,
+    };
     let mut attributes = &[][..];
     if let Answer::FolderDeleted(deleted) =
         user.change(change, selected.as_mut(), connection).await?
@@ -62,6 +66,12 @@ pub async fn change(
     }
     if let Some((name, known_as)) = announcement {
         announce(&mut connection.out, attributes, &name, &known_as);
+    }
+    // The folder has been made, so a failure here must not fail the command.
+    if let Some(name) = created
+        && let Ok(Answer::Folder(folder)) = user.ask(Operation::Query(Query::Folder { name })).await
+    {
+        return Ok(Done::With(user.mailbox_id(&folder)));
     }
     Ok(Done::Plainly)
 }

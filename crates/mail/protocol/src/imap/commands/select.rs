@@ -56,6 +56,11 @@ pub async fn select(
     }
     out.code("UIDVALIDITY", folder.uid_validity.0, "UIDs valid");
     out.code("UIDNEXT", folder.uid_next.0, "Next UID");
+    if user.has_object_ids() {
+        out.put("* OK [")
+            .put(user.mailbox_id(folder))
+            .put("] Id\r\n");
+    }
     if let Some(cache) = command.cache
         && cache.uid_validity == folder.uid_validity
         && cache.modseq != folder.highest_modseq

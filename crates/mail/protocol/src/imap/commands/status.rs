@@ -33,15 +33,26 @@ pub async fn status(
             other => return Err(Failure::unexpected(other)),
         },
     };
-    put_status(out, &connection.settings, &folder, items);
+    put_status(out, user, &connection.settings, &folder, items);
     Ok(Done::Plainly)
 }
 
-pub fn put_status(out: &mut Output, settings: &Settings, folder: &Folder, items: &[StatusItem]) {
+pub fn put_status(
+    out: &mut Output,
+    user: &User<impl MailService>,
+    settings: &Settings,
+    folder: &Folder,
+    items: &[StatusItem],
+) {
     put_name(out.put("* STATUS "), &folder.name);
     let mut gap = " (";
     for item in items {
+        out.put(std::mem::replace(&mut gap, " "));
         let (label, value) = match item {
+            StatusItem::MailboxId => {
+                out.put(user.mailbox_id(folder));
+                continue;
+            }
             StatusItem::AppendLimit => ("APPENDLIMIT ", settings.max_message_bytes),
             StatusItem::Messages => ("MESSAGES ", folder.messages.into()),
             StatusItem::Recent => ("RECENT ", folder.recent.into()),
@@ -55,8 +66,7 @@ pub fn put_status(out: &mut Output, settings: &Settings, folder: &Folder, items:
                 ("HIGHESTMODSEQ ", folder.highest_modseq.0)
             }
         };
-        out.put(gap).put(label).number(value);
-        gap = " ";
+        out.put(label).number(value);
     }
     out.put(")\r\n");
 }

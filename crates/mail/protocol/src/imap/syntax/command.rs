@@ -64,6 +64,7 @@ pub enum StatusItem {
     HighestModSeq,
     Deleted,
     Size,
+    MailboxId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -216,6 +217,7 @@ pub(super) fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
             b"HIGHESTMODSEQ" => StatusItem::HighestModSeq,
             b"UNSEEN" => StatusItem::Unseen,
             b"DELETED" => StatusItem::Deleted,
+            b"MAILBOXID" => StatusItem::MailboxId,
             b"SIZE" => StatusItem::Size,
             _ => return Err(Malformed("Unknown STATUS item")),
         };

@@ -37,6 +37,8 @@ pub enum Key {
     Sent(Relation, Day),
     Saved(Relation, Day),
     HasSaveDate,
+    /// `None` if no message can have the id that was given.
+    EmailId(Option<candor_mail::ObjectId>),
     /// At this MODSEQ or later.
     Changed(ModSeq),
     /// An index into [`Criteria::strings`].
@@ -236,6 +238,12 @@ impl KeyParser {
             b"SAVEDBEFORE" => Key::Saved(Relation::Before, date::day(cursor)?),
             b"SAVEDON" => Key::Saved(Relation::On, date::day(cursor)?),
             b"SAVEDSINCE" => Key::Saved(Relation::Since, date::day(cursor)?),
+            b"EMAILID" => Key::EmailId(candor_mail::ObjectId::parse_email(
+                cursor.maybe_quoted(Cursor::atom)?,
+            )),
+            b"THREADID" => cursor
+                .maybe_quoted(Cursor::atom)
+                .map(|_| Key::All.negated())?,
             b"BODY" => self.contains(cursor, Place::Body)?,
             b"TEXT" => self.contains(cursor, Place::Anywhere)?,
             b"SUBJECT" => self.contains(cursor, Place::Envelope(EnvelopeField::Subject))?,

@@ -5,19 +5,17 @@ mod excerpt;
 mod listed;
 mod structure;
 
-use candor_mail::{
-    Answer, Change, FlagEdit, Flags, InternalDate, Message, ModSeq, Query, Refusal, UidSet,
-};
+use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
 use super::resync;
 use crate::imap::content::{Content, envelope_of, structure_of};
 use crate::imap::enabled::Enabled;
+use crate::imap::further_items::{FurtherItems, WantedItems};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::pipeline;
 use crate::imap::rows::{Extras, Rows, held_bytes};
-use crate::imap::save_dates::SaveDates;
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
 use crate::imap::summaries::{self, column::Column};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
@@ -146,9 +144,13 @@ async fn answer_rows(
             let dropped = binary::drop_undecodable(&mut messages, &command.excerpts);
             tally.has_undecodable |= Box::pin(dropped).await?;
         }
-        let dates = match command.attributes.contains(&Attribute::SaveDate) {
-            true => Box::pin(SaveDates::read(selection, &mut messages)).await?,
-            false => SaveDates::default(),
+        let wanted = WantedItems {
+            save_dates: command.attributes.contains(&Attribute::SaveDate),
+            email_ids: command.attributes.contains(&Attribute::EmailId),
+        };
+        let further = match wanted.is_any() {
+            true => Box::pin(FurtherItems::read(selection, &mut messages, wanted)).await?,
+            false => FurtherItems::default(),
         };
         let mut queued_bytes = tally.held_bytes + messages.iter().map(held_bytes).sum::<usize>();
         let newly_seen = match marks_seen {
@@ -176,7 +178,7 @@ async fn answer_rows(
             pace::spend(cell.map_or(0, <[u8]>::len)).await;
             let cell =
                 (label.as_deref().zip(cell)).map(|(label, bytes)| excerpt::Known { label, bytes });
-            if respond(selection, command, message, &dates, cell, is_newly_seen).await? {
+            if respond(selection, command, message, &further, cell, is_newly_seen).await? {
                 tally.missing = tally.missing.saturating_sub(1);
             }
         }
@@ -251,7 +253,7 @@ async fn respond(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
     mut message: Message,
-    dates: &SaveDates,
+    further: &FurtherItems,
     cell: Option<excerpt::Known<'_>>,
     is_newly_seen: bool,
 ) -> Result<bool, Failure> {
@@ -292,7 +294,7 @@ async fn respond(
         attributes,
         view,
         &message,
-        dates.of(message.uid),
+        further,
         structure.as_ref(),
     )?;
     let mut content = Content::new(user, view.folder(), &mut message);
@@ -334,7 +336,7 @@ fn begin_response(
     attributes: impl Iterator<Item = Attribute> + Clone,
     view: &View,
     message: &Message,
-    saved: Option<InternalDate>,
+    further: &FurtherItems,
     structure: Option<&Structure>,
 ) -> Result<&'static str, Failure> {
     let lacks_envelope =
@@ -355,7 +357,18 @@ fn begin_response(
             Attribute::InternalDate => {
                 _ = out.put("INTERNALDATE ").string(date::spell(message.date))
             }
-            Attribute::SaveDate => _ = out.put("SAVEDATE ").string_or_nil(saved.map(date::spell)),
+            Attribute::SaveDate => {
+                _ = out
+                    .put("SAVEDATE ")
+                    .string_or_nil(further.save_date(message.uid).map(date::spell))
+            }
+            Attribute::EmailId => {
+                let id = further
+                    .email_id(message.uid)
+                    .expect("a message without one is left out");
+                out.put(format!("EMAILID ({id})"));
+            }
+            Attribute::ThreadId => _ = out.put("THREADID NIL"),
             Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
             Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), envelope()),
             Attribute::Body => structure::put_part(out.put("BODY "), &structure().root, false),

@@ -156,7 +156,7 @@ async fn respond(
         // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
         let is_its = |folder: &Folder| out.namespace().path(&folder.name) == row.listed.name;
         if let Some(folder) = described.next_if(is_its) {
-            put_status(out, &connection.settings, &folder, &command.status);
+            put_status(out, user, &connection.settings, &folder, &command.status);
         }
         pace.wait_for(connection.make_room()).await?;
     }

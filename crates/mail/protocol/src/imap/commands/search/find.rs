@@ -8,9 +8,9 @@ use super::narrow::{Narrowing, is_changeable};
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
+use crate::imap::further_items::{FurtherItems, WantedItems};
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
-use crate::imap::save_dates::SaveDates;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::summaries;
@@ -79,7 +79,10 @@ pub async fn find(
     let first = depths.next();
     let (mut found, mut rows) = start(selection, criteria, strings, first, pace).await?;
     let mut depth = first.unwrap_or(Depth::Row);
-    let needs_dates = key.any_leaf(&|leaf| matches!(leaf, Key::Saved(..) | Key::HasSaveDate));
+    let wanted = WantedItems {
+        save_dates: key.any_leaf(&|leaf| matches!(leaf, Key::Saved(..) | Key::HasSaveDate)),
+        email_ids: key.any_leaf(&|leaf| matches!(leaf, Key::EmailId(Some(_)))),
+    };
     let stars = Stars::of(selection.view);
     loop {
         let mut undecided = UidSet::new();
@@ -88,12 +91,12 @@ pub async fn find(
             rows = rows.in_batches_of(BATCH_MESSAGES);
         }
         while let Some(mut messages) = pace.wait_for(rows.next(selection)).await? {
-            let dates = match needs_dates {
+            let further = match wanted.is_any() {
                 true => {
-                    pace.wait_for(SaveDates::read(selection, &mut messages))
+                    pace.wait_for(FurtherItems::read(selection, &mut messages, wanted))
                         .await?
                 }
-                false => SaveDates::default(),
+                false => FurtherItems::default(),
             };
             for mut message in messages {
                 pace.check_client(selection.connection).await?;
@@ -103,7 +106,7 @@ pub async fn find(
                 };
                 let facts = Facts {
                     message: &message,
-                    saved: dates.of(message.uid),
+                    further: &further,
                     sequence_number: selection.view.sequence_number(message.uid),
                     view: selection.view,
                     stars,

@@ -1,9 +1,10 @@
 //! Whether one message matches a search.
 
-use candor_mail::{InternalDate, Message};
+use candor_mail::Message;
 use candor_mime::Structure;
 
 use super::envelope::sent;
+use crate::imap::further_items::FurtherItems;
 use crate::imap::syntax::date::Day;
 use crate::imap::syntax::flags::has_keyword;
 use crate::imap::syntax::{Key, Numbering};
@@ -41,7 +42,7 @@ impl Text {
 
 pub struct Facts<'a> {
     pub message: &'a Message,
-    pub saved: Option<InternalDate>,
+    pub further: &'a FurtherItems,
     pub sequence_number: u32,
     pub view: &'a View,
     pub stars: Stars,
@@ -74,10 +75,12 @@ impl Facts<'_> {
             Key::Sent(relation, day) => {
                 (self.text?.sent).is_some_and(|sent| relation.holds(sent, *day))
             }
-            Key::Saved(relation, day) => {
-                relation.holds(Day::of(self.saved.unwrap_or(message.date)), *day)
-            }
-            Key::HasSaveDate => self.saved.is_some(),
+            Key::Saved(relation, day) => relation.holds(
+                Day::of(self.further.save_date(message.uid).unwrap_or(message.date)),
+                *day,
+            ),
+            Key::HasSaveDate => self.further.save_date(message.uid).is_some(),
+            Key::EmailId(id) => id.is_some() && self.further.email_id(message.uid) == *id,
             Key::Contains(index) => self.text?.has_string[*index]?,
             Key::Changed(modseq) => message.modseq >= *modseq,
             Key::Not(key) => !self.verdict(key)?,

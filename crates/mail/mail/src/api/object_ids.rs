@@ -1,0 +1,57 @@
+//! The ids of RFC 8474: journal/object-ids.md. None is stored. Each is a hash of numbers that name one
+//! thing in one timeline of one account.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Address, Folder, Incarnation};
+
+/// Below this, no id may be shown.
+pub const OBJECT_IDS_LEVEL: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ObjectId {
+    Folder([u8; 16]),
+    Email([u8; 16]),
+}
+
+impl ObjectId {
+    pub fn parse_email(text: &str) -> Option<Self> {
+        let id = Self::Email(u128::from_str_radix(text.get(1..)?, 16).ok()?.to_be_bytes());
+        (id.to_string() == text).then_some(id)
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::Folder(hash) => write!(out, "F{:032x}", u128::from_be_bytes(hash)),
+            Self::Email(hash) => write!(out, "M{:032x}", u128::from_be_bytes(hash)),
+        }
+    }
+}
+
+impl Incarnation {
+    pub fn folder_object_id(&self, account: &Address, folder: &Folder) -> ObjectId {
+        // Any other folder gets a new id when a transfer begins its UIDs again. And it may get a new
+        // UIDVALIDITY by a rename, which must not show here.
+        let validity = u64::from(folder.id == self.inbox) * u64::from(folder.uid_validity.0);
+        ObjectId::Folder(self.hash_with(account, &[folder.id.0.into(), validity]))
+    }
+
+    /// Apps keep these, so what goes in must never change.
+    pub(crate) fn hash_with(&self, account: &Address, numbers: &[u64]) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(account.as_str().as_bytes()).update(&[0]);
+        let own = [self.inbox.0, self.created_in.0, self.timeline.0].map(u64::from);
+        for number in own.iter().chain(numbers) {
+            hasher.update(&number.to_be_bytes());
+        }
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer")
+    }
+}
