@@ -8,8 +8,10 @@ from harness.archive import ArchiveCase
 from harness.case import ClusterCase, FaultCase
 from harness.clock import YEAR, Clock
 from harness.cluster import CANDOR, address
+from harness.disk import PAGE_BYTES, Pages
+from harness.lying import NO_SCRUBBING
 from harness.pop3 import Pop3
-from harness.retention import Shredder, kept_mail, object_ids, shown_mail
+from harness.retention import Shredder, exported_mail, kept_mail, object_ids, shown_mail
 from harness.skewed import SkewedLoad
 from harness.system import wait_until
 from harness.upsets import Upsets
@@ -76,6 +78,28 @@ class Holds(Retaining, ArchiveCase):
         self.assertEqual([it.split()[0] for it in self.run_ok("hold list").splitlines()], self.users()[1:])
         self.run_ok("user delete", ANN)
         self.assert_refused("no such account", "hold place", ANN)
+
+
+class LostPage(Retaining, ClusterCase):
+    def test_an_export_names_the_message_that_it_costs_and_writes_the_others(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        self.run_ok("hold place", ANN)
+        _, doomed = self.save_and_expunge(ANN, "Work", 100_000)
+        kept = [self.save_and_expunge(ANN, it) for it in ("INBOX", "Work")]
+        self.cluster.checkpoint()
+        lines = doomed[40_000:42_000].split(b"\r\n")[1:-1]
+        images = Pages(self.cluster.living(), 0).all()
+        page = min(at for at, image in images.items() if any(it in image for it in lines))
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({page: bytes(PAGE_BYTES)})
+            node.fault("drop-page-cache")
+        done = self.cluster.command("hold export", ANN, self.folder / "kept", seconds=200)
+        self.assertEqual((done.returncode, 'LOST: UID 1 of "Work"' in done.stdout), (3, True), done)
+        self.assertEqual(exported_mail(self.folder / "kept"), kept)
+        self.assert_refused("legal hold", "user delete", ANN)
+        self.run_ok("hold release", ANN)
 
 
 class Forced(Retaining, SetAsideCase):

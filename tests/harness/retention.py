@@ -15,6 +15,10 @@ def kept_mail(cluster, folder, user):
     target = folder / f"kept-{next(export_numbers)}"
     done = cluster.command("hold export", user, target)
     assert done.returncode == 0, done
+    return exported_mail(target)
+
+
+def exported_mail(target):
     files = [(it.relative_to(target).parent.parent.name, it) for it in target.glob("**/cur/*")]
     return sorted((name[1:] or "INBOX", mail.without_trace(it.read_bytes())) for name, it in files)
 

@@ -11,7 +11,7 @@ use candor_transfer::{KeptMail, Progress, maildir};
 use reqwest::Method;
 
 use super::client::Client;
-use super::migrate::remote;
+use super::migrate::{Impatient, PartlySalvaged, kept_mail};
 use super::words::count;
 
 #[derive(clap::Subcommand)]
@@ -73,6 +73,7 @@ impl Command {
                     "kept: {}",
                     kept.folders.values().flatten().count()
                 ));
+                tell_of_losses(&kept)?;
             }
             Self::Export { address, target } => {
                 let mut kept = open(client, address).await?;
@@ -82,6 +83,7 @@ impl Command {
                     .iter()
                     .for_each(|it| say(format_args!("left out: {it}")));
                 say(format_args!("exported: {}", outcome.copied));
+                tell_of_losses(&kept)?;
                 ensure!(
                     outcome.left_out.is_empty(),
                     "{} was written, without what is left out",
@@ -98,9 +100,27 @@ fn path(address: &Address) -> [&str; 3] {
 }
 
 /// Says first whether the account is held.
-async fn open(client: &Client, address: Address) -> anyhow::Result<KeptMail<remote::Remote>> {
+async fn open(client: &Client, address: Address) -> anyhow::Result<KeptMail<Impatient>> {
     tell(&client.read(&path(&address), &()).await?)?;
-    Ok(KeptMail::of(remote::account(client, 0, address)).await?)
+    Ok(kept_mail(client, address).await?)
+}
+
+fn tell_of_losses(kept: &KeptMail<Impatient>) -> anyhow::Result<()> {
+    for it in kept.lost() {
+        say(format_args!(
+            "LOST: UID {} of {:?}",
+            it.id.uid().0,
+            it.folder
+        ));
+    }
+    if kept.is_cut_short {
+        say("LOST: the rest of the list of kept mail");
+    }
+    ensure!(
+        !kept.is_cut_short && kept.lost().count() == 0,
+        PartlySalvaged
+    );
+    Ok(())
 }
 
 fn tell(

@@ -22,11 +22,16 @@ type Outline = (i64, u64);
 impl<S: MailService> Account<S> {
     /// From the first that was hidden to the last.
     pub async fn hidden(&self) -> Result<Vec<HiddenMessage>> {
-        let mut all = Vec::<HiddenMessage>::new();
+        let mut all = Vec::new();
+        self.list_hidden(&mut all).await.map(|()| all)
+    }
+
+    /// If it fails, `all` has those before the failure.
+    pub(crate) async fn list_hidden(&self, all: &mut Vec<HiddenMessage>) -> Result<()> {
         loop {
             let after = all.last().map(|it| it.id);
             match self.query(Query::Hidden { after }).await? {
-                Answer::Hidden(more) if more.is_empty() => return Ok(all),
+                Answer::Hidden(more) if more.is_empty() => return Ok(()),
                 Answer::Hidden(more) => all.extend(more),
                 _ => return Err(Error::BadAnswer("no hidden messages")),
             }

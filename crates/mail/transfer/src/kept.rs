@@ -1,12 +1,12 @@
 //! An account's hidden mail as a source, so that what a legal hold has kept can be exported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Flags, HiddenMessage, INBOX, ModSeq, Refusal, Uid, UidValidity, Uses};
 use candor_protocol::MailService;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 
-use crate::{Account, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
+use crate::{Account, Error, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -16,12 +16,22 @@ pub struct KeptMail<S> {
     account: Account<S>,
     pub folders: BTreeMap<String, Vec<HiddenMessage>>,
     listed: String,
+    needs_lost_page: fn(&Error) -> bool,
+    /// Nothing is known of the messages from some point on.
+    pub is_cut_short: bool,
+    /// By folder, and UID in the export.
+    lost: BTreeSet<(String, Uid)>,
 }
 
 impl<S: MailService> KeptMail<S> {
-    pub async fn of(account: Account<S>) -> Result<Self> {
+    pub async fn of(account: Account<S>, needs_lost_page: fn(&Error) -> bool) -> Result<Self> {
+        let mut hidden = Vec::new();
+        let is_cut_short = match account.list_hidden(&mut hidden).await {
+            Err(error) if needs_lost_page(&error) => true,
+            listed => listed.map(|()| false)?,
+        };
         let mut folders = BTreeMap::from([(INBOX.to_owned(), Vec::new())]);
-        for message in account.hidden().await? {
+        for message in hidden {
             folders
                 .entry(message.folder.clone())
                 .or_default()
@@ -31,7 +41,17 @@ impl<S: MailService> KeptMail<S> {
             account,
             folders,
             listed: INBOX.into(),
+            needs_lost_page,
+            is_cut_short,
+            lost: BTreeSet::new(),
         })
+    }
+
+    /// Those that an export has had to leave out.
+    pub fn lost(&self) -> impl Iterator<Item = &HiddenMessage> {
+        self.lost
+            .iter()
+            .map(|(folder, uid)| &self.folders[folder][uid.0 as usize - 1])
     }
 }
 
@@ -64,10 +84,12 @@ impl<S: MailService> Source for KeptMail<S> {
                 bytes: it.bytes,
             }
         };
-        let messages = Vec::from_iter(self.folders[&folder.name].iter().zip(1..).map(summary));
+        let mut messages = Vec::from_iter(self.folders[&folder.name].iter().zip(1..).map(summary));
+        let uid_next = Uid(messages.len() as u32 + 1);
+        messages.retain(|it| !self.lost.contains(&(folder.name.clone(), it.uid)));
         Ok(Listing {
             uid_validity: folder.uid_validity,
-            uid_next: Uid(messages.len() as u32 + 1),
+            uid_next,
             highest_modseq: None,
             messages,
             left_out: Default::default(),
@@ -83,9 +105,13 @@ impl<S: MailService> Source for KeptMail<S> {
                 self.account
                     .hidden_content(&messages[it.uid.0 as usize - 1])
             };
-            let contents = try_join_all(Vec::from_iter(some.iter().map(read))).await?;
+            let contents = join_all(Vec::from_iter(some.iter().map(read))).await;
             for (summary, content) in some.iter().cloned().zip(contents) {
-                let content = content.ok_or(Refusal::NoSuchMessage)?.into();
+                if content.as_ref().is_err_and(self.needs_lost_page) {
+                    self.lost.insert((self.listed.clone(), summary.uid));
+                    continue;
+                }
+                let content = content?.ok_or(Refusal::NoSuchMessage)?.into();
                 mails.push(Mail { summary, content });
             }
         }

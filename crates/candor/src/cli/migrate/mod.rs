@@ -6,7 +6,7 @@ mod from;
 mod give_up;
 mod hidden;
 mod namespace;
-pub(super) mod remote;
+mod remote;
 mod report;
 mod salvage;
 
@@ -37,7 +37,7 @@ use report::{Report, State, progress_bar, showing};
 pub use export::Export;
 pub use hidden::{Hidden, Unhide};
 pub use namespace::ShowOrSetNamespace;
-pub use salvage::{PartlySalvaged, Salvage};
+pub use salvage::{Impatient, PartlySalvaged, Salvage, kept_mail};
 
 #[derive(clap::Args)]
 #[command(

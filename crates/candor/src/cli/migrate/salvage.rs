@@ -10,7 +10,7 @@ use candor_mail::{Change, HiddenMessage, ModSeq, Redirect};
 use candor_process::say;
 use candor_protocol::MailService;
 use candor_transfer::maildir::{add_to_inbox, add_uidls, export};
-use candor_transfer::{Account, Error, Listing, Mail, Progress, Result, Source};
+use candor_transfer::{Account, Error, KeptMail, Listing, Mail, Progress, Result, Source};
 use candor_transfer::{SourceFolder, Summary, Survey, Unsent};
 
 use super::remote::Remote;
@@ -45,7 +45,7 @@ pub struct PartlySalvaged;
 
 /// Does not wait for a quarantine to lift.
 #[derive(Clone)]
-struct Impatient(Remote);
+pub struct Impatient(Remote);
 
 struct Readable {
     account: Account<Impatient>,
@@ -182,9 +182,19 @@ impl MailService for Impatient {
     }
 }
 
+/// What a legal hold has kept, as far as no lost page has taken it.
+pub async fn kept_mail(client: &Client, address: Address) -> Result<KeptMail<Impatient>> {
+    let account = Account::new(Impatient(Remote::new(client, 0)), address);
+    KeptMail::of(account, needs_lost_page).await
+}
+
+fn needs_lost_page(error: &Error) -> bool {
+    matches!(error, Error::Refused(Refusal::Invalid(why)) if why == NEEDS_LOST_PAGE)
+}
+
 fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(Error::Refused(Refusal::Invalid(why))) if why == NEEDS_LOST_PAGE => Ok(None),
+        Err(error) if needs_lost_page(&error) => Ok(None),
         other => other.map(Some),
     }
 }
