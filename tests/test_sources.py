@@ -21,7 +21,7 @@ class OneCopy(LyingCase):
         active = self.roles(0)[0]
         hedged_before = active.count("hedged_pages")
         writes.lose_on(active)
-        self.read(writes.user)
+        self.read_copy(active, writes)
         self.await_repair(writes, active)
         # If the disk is late, a hedge brings the peer's page first, and the repair is from memory.
         hedged = active.count("hedged_pages") - hedged_before
@@ -77,7 +77,7 @@ class OneCopy(LyingCase):
         for turn, n in enumerate(numbers):
             writes.old[n] = spoilers[turn % len(spoilers)](n, writes.new[n])
         writes.lose_on(active)
-        self.read(writes.user)
+        self.read_copy(active, writes)
         self.await_repair(writes, active)
         self.assertEqual({i["page"] for i in self.incidents_of(active, writes)}, set(numbers))
         self.check_history()
@@ -90,7 +90,7 @@ class OneCopy(LyingCase):
         active.fault("script", fault="drop", database=0, file="pages", page=page, times=2)
         writes.lose_on(active)
         for _ in range(3):
-            self.read(writes.user)
+            self.read_copy(active, writes)
             self.cluster.checkpoint()
             active.fault("drop-page-cache")
         self.assertEqual(active.ledger()["effective"]["drop"], 2)
@@ -181,7 +181,7 @@ class TwoCopies(LyingCase):
                 path.write_bytes(old)
         writes.lose_on(active)
         source.start()
-        self.read(writes.user)
+        self.read_copy(active, writes)
         self.assertGreaterEqual(active.count("pages_detected"), len(writes.new))
         self.await_repair(writes, active, source)
         self.check_history()

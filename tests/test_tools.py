@@ -25,7 +25,7 @@ class Incidents(LyingCase):
         active, *passives = self.roles(0)
         began = time.time()
         writes.lose_on(active)
-        self.read(writes.user)
+        self.read_copy(active, writes)
         self.await_repair(writes, active)
         recorded = lambda: self.incidents_of(active, writes)
         wait_until(lambda: len(recorded()) >= len(writes.new), "an incident for each page")

@@ -130,6 +130,19 @@ class LyingCase(FaultCase):
     def read(self, *users):
         self.assertTrue(all(in_parallel(self.load.read_mailbox, users)), "mail was not served")
 
+    def read_copy(self, node, writes):
+        """That node's copy must serve the mail, though on a busy machine a healthy active may move."""
+
+        def has_served():
+            before = self.cluster.databases()[writes.database]
+            if before["active"] != node.id:
+                self.cluster.command("switchover", writes.database, "--to", node.id)
+                return False
+            self.read(writes.user)
+            return self.cluster.databases()[writes.database]["epoch"] == before["epoch"]
+
+        wait_until(has_served, lambda: f"a read from node {node.id}:\n{self.cluster.summary()}", pause=0.2)
+
     def await_repair(self, writes, *nodes):
         """Until the right bytes are in the files. A checkpoint reads no page that is at rest."""
 
