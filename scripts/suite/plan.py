@@ -1,6 +1,7 @@
 """The jobs of a run: the steps, and the tests that they find."""
 
 import json
+import os
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -14,6 +15,8 @@ TEST_LIMIT_SECONDS = 600
 # Every black-box test waits for the release build, so the other builds give way to it.
 BUILD_NICENESS = 10
 CORES_PER_TEST_THREAD = 4
+# Every run draws the same cases for the property tests. A plain `cargo test` draws new ones.
+PROPERTY_SEED = os.environ.get("PROPTEST_RNG_SEED", "1")
 SIGNS_OF_SABOTAGED_BUILD = ("SABOTAGED", "target/sabotaged")
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
@@ -107,7 +110,7 @@ class Plan:
                 kind,
                 [message["executable"], f"--test-threads={threads}"],
                 cwd=package,
-                env={"CARGO_MANIFEST_DIR": str(package)},
+                env={"CARGO_MANIFEST_DIR": str(package), "PROPTEST_RNG_SEED": PROPERTY_SEED},
                 needs=(PACKAGES,),
                 expected=times.expected(name, self.recorded),
                 niceness=IDLE_NICENESS if is_search else 0,
