@@ -101,6 +101,10 @@ class Aliases(NamesCase):
         then = moment()
         self.succeed("user delete", ANN)
         self.assertEqual((self.send(SALES), is_known(SALES)), ([550], False))
+        self.succeed("alias add", ANN, BOB)
+        self.refuse("is an alias now", "user restore", ANN, "--at", then)
+        self.cluster.living().admin("PUT", "/v1/test-users", {"addresses": [ANN], "password": PASSWORD})
+        self.succeed("alias delete", ANN)
         self.succeed("user restore", ANN, "--at", then)
         self.assertEqual((self.send(SALES), len(self.bodies(ANN))), ([250], 3))
 

@@ -105,10 +105,11 @@ impl Wanted<'_> {
         let Self {
             admin, password, ..
         } = self;
-        let stored = read_record(&admin.service, address)
-            .await?
-            .account
-            .password_hash;
+        let stored = match read_record(&admin.service, address).await {
+            // It is an alias, and stays one.
+            Err(Refusal::NoSuchAccount) => return Ok(self.hash_for(address)),
+            record => record?.account.password_hash,
+        };
         // Accounts that were made together share this, so all but the first check is remembered.
         let shared = without_key_id(&stored);
         let check = (admin.passwords).verify(&shared, password.as_bytes(), Rank::FIRST);

@@ -7,7 +7,7 @@ use candor_store::{Epoch, ReadPages, WritePages};
 use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
-use crate::job::{Result, Time};
+use crate::job::{Result, Stop, Time};
 use crate::schema::{Former, LastValidity, Listing, Spent, records};
 use crate::{Access, Account, AccountId, Address, Incarnation, Revival, UidValidity};
 
@@ -149,7 +149,11 @@ pub(crate) fn revive(
         true => Revival::MadeLocked,
         false => Revival::Made,
     };
-    accounts::create(pages, &[(address.clone(), account)], &[], now)?;
+    if accounts::create(pages, &[(address.clone(), account)], &[], now)? == 0 {
+        return Err(Stop::invalid(format!(
+            "{address} is an alias now; remove it first, with `candor alias delete`"
+        )));
+    }
     let listing = Listing {
         access: Access {
             has_active_script: false,
