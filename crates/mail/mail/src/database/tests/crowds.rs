@@ -40,8 +40,11 @@ fn calls_that_wait_for_a_long_change_add_no_steps_to_a_turn() {
         // With no modest account about, no share holds them back.
         trio.run_for(Duration::from_secs(20));
         let mut calls = vec![store_long_keywords(&mut trio, inbox, 0)];
+        trio.submit_and_run(&[&calls[0]]);
+        let begun = trio.active().log_end();
+        trio.settle_until(|trio| trio.active().commit_point().position >= begun);
         calls.extend((0..waiters).map(|_| trio.new_call(ANN, Operation::Query(Query::Usage))));
-        trio.submit_and_run(&Vec::from_iter(&calls));
+        trio.submit_and_run(&Vec::from_iter(&calls[1..]));
         let most = std::cell::Cell::new(0);
         trio.settle_until(|trio| {
             let active = trio.active();
