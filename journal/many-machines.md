@@ -12,6 +12,8 @@ The only runs on separate machines had three servers, where every client's node 
 3. Sixteen again, with 8 cores each. The first try ran out of open files, and its machines' own round trips had a tail of over 50 ms.
    Does that floor fall with spare cores, and does the fleet then hold through a lost rack?
 4. Six again, briefly: after the detector's and the links' changes, how long do a pause and a starved processor take to notice? And what gives at twice the rate?
+5. The whole fleet: do 150 servers with 2,400 databases and 30 million accounts start cold in 30 s, and hold their rate for ten minutes through liars, a storm,
+   a dead server and a dead rack of ten? What gives when the rate doubles? 150 processes do not even start on one machine. Eight servers rehearse the scripts first.
 
 Each was written down before its run. All runs, with [the full node's](one-full-node.md), took 133 core-hours. Each was made once.
 

@@ -91,6 +91,7 @@ pub async fn fill_inbox(users: Arc<Users>, user: UserId) -> anyhow::Result<()> {
     for _ in 0..LETTERS_A_USER {
         users.deliver_one(user).await?;
     }
+    users.learn_first_uid(user).await?;
     users.connect(user).await?;
     for _ in 0..DOUBLINGS[user.0 % DOUBLINGS.len()] {
         users.double_inbox(user).await?;

@@ -1,8 +1,8 @@
 //! What one inbox must hold, given what has been sent and acknowledged. It judges every answer.
 //!
 //! Operations on one inbox overlap, so an answer is right if some order of those under way gives it.
-//! LMTP does not tell a message's UID. We require UIDs to count up from 1 without gaps, as they do
-//! in every server that we know, and learn which message has which when an answer first shows it.
+//! LMTP does not tell a message's UID. We require UIDs to count up without gaps from the first,
+//! and learn which message has which when an answer first shows it.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -76,7 +76,7 @@ struct Message {
 #[derive(Default)]
 pub struct Mailbox {
     deliveries: HashMap<MessageId, Delivery>,
-    /// By UID, expunged ones too.
+    /// By UID from the first, expunged ones too.
     messages: Vec<Message>,
     /// In order. A message leaves as soon as it is chosen for expunging.
     live: Vec<Uid>,
@@ -84,9 +84,23 @@ pub struct Mailbox {
     /// Expunged before any answer showed which delivery they were.
     expunged_unseen: usize,
     copies: u32,
+    /// The UIDs before the first. They count as saved and expunged.
+    skipped: u32,
 }
 
 impl Mailbox {
+    /// Renumbers a quiet inbox that has only had deliveries.
+    pub fn start_at(&mut self, first: Uid) {
+        let skipped = first.0.saturating_sub(1);
+        (self.skipped, self.now.expunged) = (skipped, skipped);
+        self.now.saved += skipped;
+        self.live.iter_mut().for_each(|it| it.0 += skipped);
+        for delivery in self.deliveries.values_mut() {
+            let (from, to) = delivery.possible_uids.clone().into_inner();
+            delivery.possible_uids = from + skipped..=to.saturating_add(skipped);
+        }
+    }
+
     pub fn now(&self) -> Moment {
         self.now
     }
@@ -137,11 +151,11 @@ impl Mailbox {
 
     /// The highest UID that there can be.
     fn begun(&self) -> u32 {
-        self.deliveries.len() as u32 + self.copies
+        self.deliveries.len() as u32 + self.copies + self.skipped
     }
 
     fn message(&mut self, uid: Uid) -> &mut Message {
-        &mut self.messages[uid.0 as usize - 1]
+        &mut self.messages[(uid.0 - self.skipped) as usize - 1]
     }
 
     fn favourite(&self, random: &mut ChaCha8Rng) -> Uid {
@@ -342,6 +356,16 @@ mod tests {
         let mailbox = after(&[1, 2, 3], &[1, 2]);
         let is_accepted = |count| mailbox.check_count(mailbox.now(), count).is_ok();
         assert_eq!([1, 2, 3, 4].map(is_accepted), [false, true, true, false]);
+    }
+
+    #[test]
+    fn skipped_uids_are_no_messages() {
+        let mut mailbox = after(&[1], &[1]);
+        mailbox.start_at(Uid(501));
+        let is_accepted = |count| mailbox.check_count(mailbox.now(), count).is_ok();
+        assert_eq!([0, 1, 2].map(is_accepted), [false, true, false]);
+        assert_eq!(mailbox.begin_audit(1).unwrap(), [Uid(501)]);
+        assert!(accepts(&mut mailbox, 501, &letter(1)));
     }
 
     #[test]

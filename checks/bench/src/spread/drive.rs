@@ -1,6 +1,7 @@
 //! One driver: its share of the accounts, their idlers, the open loop, and the final reading.
 
 use std::fs::File;
+use std::iter::once;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -56,12 +57,20 @@ pub struct Options {
     /// This driver's operations a second, of the provider mix
     #[arg(long, default_value_t = 1770, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    /// From that second of the record on, it has this rate instead. At 0 it rests
+    #[arg(long = "then", value_name = "SECOND=RATE", value_parser = parse_step)]
+    steps: Vec<(u32, u32)>,
     /// This driver's idling sessions, on its accounts by turns
     #[arg(long, default_value_t = 0)]
     idlers: usize,
     /// Where to write the record
     #[arg(long, value_name = "FILE")]
     record: PathBuf,
+}
+
+fn parse_step(text: &str) -> anyhow::Result<(u32, u32)> {
+    let (second, rate) = text.split_once('=').context("expected SECOND=RATE")?;
+    Ok((second.parse()?, rate.parse()?))
 }
 
 struct Driver {
@@ -82,6 +91,11 @@ type Idler = (UserId, watch::Receiver<Option<u32>>);
 pub async fn run(options: &Options) -> anyhow::Result<bool> {
     let (share, run) = (options.share, &options.run);
     ensure!(share < run.shares, "--share must be below --shares");
+    let ends = Vec::from_iter(options.steps.iter().map(|it| it.0).chain([run.seconds]));
+    ensure!(
+        ends.is_sorted(),
+        "each --then must be in order, and within --seconds"
+    );
     let start_at = SystemTime::UNIX_EPOCH + Duration::from_secs(run.start_at.into());
     let lead = start_at.duration_since(SystemTime::now());
     let start = Instant::now() + lead.ok().context("--start-at has passed")?;
@@ -96,8 +110,8 @@ pub async fn run(options: &Options) -> anyhow::Result<bool> {
     say("the load starts");
     driver.outcome.lock().late_seconds = start.elapsed().as_secs_f64().ceil() as u64;
     let earlier_retries = driver.users.doors.retries();
-    let end = start + Duration::from_secs(run.seconds.into());
-    driver.keep_up(options.rate.into(), end).await?;
+    let rates = once(options.rate).chain(options.steps.iter().map(|it| it.1));
+    driver.keep_up(rates.zip(ends)).await?;
     driver.outcome.lock().retries = driver.users.doors.retries() - earlier_retries;
     say("reading mail back");
     driver.audit(idlers).await;
@@ -157,7 +171,7 @@ impl Driver {
                 return fill_inbox(users, user).await;
             }
             users.deliver_small(user).await?;
-            users.log_in_once(user).await
+            users.learn_first_uid(user).await
         };
         for_each_user(&self.users, 0..self.users.count(), load).await
     }
@@ -178,22 +192,30 @@ impl Driver {
         idlers.buffer_unordered(USERS_AT_ONCE).try_collect().await
     }
 
-    /// Begins operations until the end, and waits for all of them.
-    async fn keep_up(self: &Arc<Self>, rate: f64, end: Instant) -> anyhow::Result<()> {
-        let (driver, (under_way, mut all_ended)) = (self.clone(), mpsc::channel::<()>(1));
-        let arrivals = Arrivals::start(rate, getrandom::u64()?, move |random, intended| {
-            let (driver, under_way) = (driver.clone(), under_way.clone());
-            let mut random = ChaCha8Rng::from_rng(random);
-            async move {
-                driver.act(&mut random, intended).await;
-                drop(under_way);
+    /// Begins operations at each rate until its second, and then waits for all of them.
+    async fn keep_up(
+        self: &Arc<Self>,
+        stages: impl Iterator<Item = (u32, u32)>,
+    ) -> anyhow::Result<()> {
+        let (under_way, mut all_ended) = mpsc::channel::<()>(1);
+        for (rate, second) in stages {
+            let (driver, under_way, seed) = (self.clone(), under_way.clone(), getrandom::u64()?);
+            let begin = move |random: &mut ChaCha8Rng, intended| {
+                let (driver, under_way) = (driver.clone(), under_way.clone());
+                let mut random = ChaCha8Rng::from_rng(random);
+                async move {
+                    driver.act(&mut random, intended).await;
+                    drop(under_way);
+                }
+            };
+            let _arrivals = (rate > 0).then(|| Arrivals::start(rate.into(), seed, begin));
+            let end = self.start + Duration::from_secs(second.into());
+            while Instant::now() < end {
+                sleep_until(end.min(Instant::now() + SPARE_SESSION_LIFETIME)).await;
+                self.users.close_spare_sessions();
             }
-        });
-        while Instant::now() < end {
-            sleep_until(end.min(Instant::now() + SPARE_SESSION_LIFETIME)).await;
-            self.users.close_spare_sessions();
         }
-        drop(arrivals);
+        drop(under_way);
         all_ended.recv().await;
         Ok(())
     }

@@ -322,6 +322,10 @@ fn add_load(registry: &mut Registry, admin: &Admin) {
     delays.inc_by(load.share_delays);
     let help = "Jobs that an active held back because their account had used its share";
     registry.register("share_delays", help, delays);
+    let pages: Counter = Counter::default();
+    pages.inc_by(admin.host().pages_written());
+    let help = "Pages that this node has sent to its page files";
+    registry.register("pages_written", help, pages);
     if let Some(bytes) = candor_process::resident_bytes() {
         resident.set(bytes as i64);
         registry.register("resident_bytes", "The process's memory", resident);

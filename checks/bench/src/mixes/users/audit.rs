@@ -1,14 +1,25 @@
-//! Reading an inbox back at the end of a run.
+//! Looking at an inbox before a run, and reading it back at the end.
 
 use anyhow::Context;
 use tokio::time::timeout;
 
-use super::{Items, Knowing, RETRY_TIMEOUT, Users};
+use super::{Items, Knowing, RETRY_TIMEOUT, Users, fetch};
 use crate::load::UserId;
 
 const AUDITED_AT_ONCE: usize = 50;
 
 impl Users {
+    /// It follows the first deliveries. After a cold start, a new inbox does not begin at 1.
+    pub async fn learn_first_uid(&self, user: UserId) -> anyhow::Result<()> {
+        let (user, command) = (&self.all[user.0], ["FETCH 1 (UID)".into()]);
+        let asking = self.converse(user, Knowing::Everything, &command);
+        let (_, responses) = timeout(RETRY_TIMEOUT, asking).await??;
+        user.sessions.close_idle();
+        let (first, _) = responses.iter().find_map(fetch::read).context("no UID")?;
+        user.mailbox.lock().start_at(first);
+        Ok(())
+    }
+
     /// Once all is quiet: reads every byte and flag of the inbox, on a new connection.
     pub async fn audit(&self, user: UserId) -> anyhow::Result<()> {
         self.audit_with(user, Items::Everything).await

@@ -11,9 +11,11 @@ mod share;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use candor_disk::{Disk, DiskError, FileKind, Outcome, Request};
+use candor_store::PAGE_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -35,6 +37,7 @@ pub(crate) struct DiskQueue {
     results: Arc<Results>,
     page_writes: Mutex<Share<(Request, Then)>>,
     page_write_came: Notify,
+    pages_written: AtomicU64,
     haste: Mutex<Haste>,
 }
 
@@ -50,6 +53,7 @@ impl DiskQueue {
             results: Results::start()?,
             page_writes: Mutex::new(Share::new(USUAL_BYTES)),
             page_write_came: Notify::new(),
+            pages_written: AtomicU64::new(0),
             haste: Mutex::default(),
         });
         tokio::spawn(queue.clone().watch_page_writes());
@@ -69,6 +73,9 @@ impl DiskQueue {
         if !(is_bulk && matches!(request, Request::Write { .. })) {
             return self.run(request, then);
         }
+        if kind == FileKind::Pages {
+            (self.pages_written).fetch_add((request.bytes() / PAGE_BYTES) as u64, Relaxed);
+        }
         // A copy writes a segment one chunk at a time, and its writers may be waiting for that.
         // In arrival order, each chunk would wait for all the pages of every checkpoint.
         let priority = match kind.is_segment() {
@@ -78,6 +85,11 @@ impl DiskQueue {
         (self.page_writes.lock()).add(priority, request.bytes(), (request, then));
         self.run_page_writes();
         self.page_write_came.notify_one();
+    }
+
+    /// With those that are under way, or have failed.
+    pub fn pages_written(&self) -> u64 {
+        self.pages_written.load(Relaxed)
     }
 
     /// It takes effect when the next page write comes or ends.
@@ -183,6 +195,22 @@ mod tests {
             (0..).take_while(starts).count()
         };
         assert_eq!([None, Some(Backlog::Failover)].map(at_once), [1, 8]);
+    }
+
+    #[tokio::test]
+    async fn each_page_of_a_write_counts_and_the_log_does_not() {
+        let queue = DiskQueue::start(Arc::new(MemoryDisk::new()), || ()).unwrap();
+        for kind in [FileKind::Pages, FileKind::Log] {
+            let database = DatabaseId(1);
+            let write = Request::Write {
+                file: FileId { database, kind },
+                offset: 0,
+                data: vec![Buffer::zeroed(PAGE_BYTES).into(); 3],
+                sync: false,
+            };
+            queue.submit(write, drop);
+        }
+        assert_eq!(queue.pages_written(), 3);
     }
 
     #[tokio::test]

@@ -62,6 +62,12 @@ impl Host {
         self.0.volumes.of(database).number
     }
 
+    /// On all its disks, since the node started.
+    pub fn pages_written(&self) -> u64 {
+        let volumes = self.0.volumes.attached.read();
+        volumes.values().map(|it| it.queue.pages_written()).sum()
+    }
+
     pub fn repair_settings(&self) -> RepairSettings {
         self.0.volumes.first().pacer.settings()
     }
