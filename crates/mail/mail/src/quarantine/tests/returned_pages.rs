@@ -1,6 +1,6 @@
 //! Pages whose space has gone back to the file system.
 
-use candor_disk::{BLOCK_BYTES, SPARSE_MARK};
+use candor_disk::{BLOCK_BYTES, SPARSE_MARK, sparse_mark};
 
 use super::*;
 
@@ -59,4 +59,34 @@ fn losing_one_costs_nothing_and_new_mail_takes_them_all_before_the_file_grows() 
         "{new_count}"
     );
     assert_eq!(trio.messages(BOB), MESSAGES as u64);
+}
+
+/// A known issue: each disk then gives up the rest of that page.
+#[test]
+fn mail_that_guesses_the_number_of_its_page_passes_for_a_returned_one() {
+    let page_of = |length: usize, guess: PageId| {
+        let mut trio = Trio::new();
+        trio.change(ANN, create_accounts([ANN])).unwrap();
+        let body = [vec![b'x'; length], sparse_mark(guess.0.into())].concat();
+        let last_piece = body.into();
+        let new = NewMessage {
+            last_piece,
+            ..message(0)
+        };
+        trio.change(ANN, append(new)).unwrap();
+        trio.restart();
+        let count = trio.active().replica().store().page_count();
+        let found = (0..count).map(PageId).find_map(|page| {
+            let bytes = trio.read_page(page).to_vec();
+            let at = bytes
+                .windows(SPARSE_MARK.len())
+                .position(|it| it == SPARSE_MARK)?;
+            Some((page, at + SPARSE_MARK.len(), bytes))
+        });
+        found.unwrap()
+    };
+    let (guess, end, _) = page_of(4000, PageId(0));
+    let (page, _, bytes) = page_of(4000 + BLOCK_BYTES - end, guess);
+    let (first, rest) = bytes.split_at(BLOCK_BYTES);
+    assert!(first.ends_with(&sparse_mark(page.0.into())) && rest.iter().all(|&it| it == 0));
 }
