@@ -172,7 +172,7 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.removed.kill()
         self.away.kill()
         self.succeed("node drain", self.removed.id, "--wait")
-        self.succeed("node remove", self.removed.id)
+        self.assertRegex(self.succeed("node remove", self.removed.id), rf"No answer from [^.]*{self.away.id}")
         members, note = others[0].data / "members", f'"removed":[{self.removed.id}]'
         wait_until(lambda: members.exists() and note in members.read_text(), "the file")
         for node in (*others, self.etcd):

@@ -17,3 +17,14 @@ Making no link until etcd answers would stop a restarted node from passing mail 
 **Narrowed later.** The link is needed to ask who was removed, so it stays. But in a cluster of more than three, a node that has started carries no mail over any link, and takes no other node's token,
 until etcd has admitted it or a majority has answered. A restarted node in a minority without etcd therefore passes nothing on.
 Test: `test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered`. A node that kept running while it was cut off from etcd and from all who know is as before.
+
+## Why the rest stays
+
+| Option | Outcome |
+|---|---|
+| No link until etcd has admitted the node | Built, in commit 26cac511. The expected failure then passes. But a node that restarts during an outage of etcd passed on no delivery in 30 s, with all four peers up. Today that whole test takes 4 s. The link that it forbids carries no mail and no token, and a node that kept running is not helped. Not adopted |
+| Trust a peer only for a time after hearing etcd or a majority | Not built. Two copies in a minority would stop serving without etcd, and a removal within that time is still missed |
+| Remove a node only once all others have confirmed it | Not built. Of two dead nodes neither could be removed, and dead nodes count against the quorum |
+| **`node remove` names the nodes that are down** | Built. It had said without a condition that the keys open nothing |
+
+A node that no word has reached is in the state of a run without the removal, in which it must serve that peer. So this is in the fault model.

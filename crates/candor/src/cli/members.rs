@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use candor_admin_api::members::{Added, Removal};
+use candor_admin_api::status::ClusterStatus;
 use candor_config::Config;
 use candor_config::certificates;
 use candor_process::files;
@@ -15,6 +16,7 @@ use reqwest::Method;
 use super::client::{Client, Target};
 use super::init::{Host, parse_host};
 use super::listeners::{self, host_of};
+use super::words::name_nodes;
 use crate::dev::{DEFAULT_DIR, Manifest};
 
 #[derive(clap::Args)]
@@ -146,5 +148,17 @@ pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::
          are. Its own token and keys now open nothing. But its disks hold mail, and its config holds \
          secrets that the nodes share, so wipe both. If you cannot, see docs/operating/tls.md."
     ));
+    // This fails if the node that answers has just removed itself.
+    if let Ok(status) = client.read::<ClusterStatus>(&["status"], &()).await {
+        let absent = status.nodes.iter().filter(|it| !it.up && it.id != node);
+        let absent = Vec::from_iter(absent.map(|it| it.id));
+        if !absent.is_empty() {
+            say(format_args!(
+                "No answer from {}. A node that runs cut off from etcd and the others still trusts \
+                 node {node}, until it reaches one of them.",
+                name_nodes(&absent)
+            ));
+        }
+    }
     Ok(())
 }
