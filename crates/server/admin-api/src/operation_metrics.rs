@@ -1,14 +1,27 @@
-//! The metrics of clients' operations, and of their events.
+//! The metrics of clients' operations, of their events, and of the packing that they leave for later.
 
 use candor_events::Outcome;
 use candor_events::timings::{self, BOUNDS_MICROS, Operation};
+use candor_host::Host;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::Admin;
 use crate::metrics::counters;
+
+fn add_packing(registry: &mut Registry, host: &Host) {
+    let accounts = Family::<_, Gauge>::default();
+    for (database, count) in host.accounts_to_pack() {
+        let labels = [("database", database.to_string())];
+        accounts.get_or_create(&labels).set(count as i64);
+    }
+    let help = "Accounts with older mail to pack or gaps to close, as the active last counted them";
+    registry.register("accounts_to_pack", help, accounts);
+}
 
 pub(crate) fn add(registry: &mut Registry, admin: &Admin) {
     let ended = counters(
@@ -31,6 +44,7 @@ pub(crate) fn add(registry: &mut Registry, admin: &Admin) {
         }
     }
     registry.register_collector(Box::new(Durations));
+    add_packing(registry, admin.host());
     let passed_on = counters(registry, "events", "Events that a sink has taken");
     let dropped = counters(
         registry,

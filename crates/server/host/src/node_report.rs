@@ -38,6 +38,13 @@ pub enum CopyReport {
 }
 
 impl Host {
+    /// See [`Database::accounts_to_pack`].
+    pub fn accounts_to_pack(&self) -> BTreeMap<DatabaseId, u64> {
+        (self.0.copies.iter())
+            .filter_map(|(&id, copy)| Some((id, copy.inspect(Database::accounts_to_pack).ok()?)))
+            .collect()
+    }
+
     pub(crate) fn own_report(&self) -> NodeReport {
         let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
         let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {

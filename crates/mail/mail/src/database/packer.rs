@@ -24,6 +24,9 @@ const MAX_CREDIT_BYTES: i64 = 16 << 20;
 /// What a step costs at least, for its reads.
 const MIN_STEP_BYTES: u64 = PAGE_BYTES as u64;
 const MAX_SKIPPED_IN_A_STEP: usize = 256;
+const COUNT_INTERVAL: Duration = Duration::from_secs(15);
+/// They are counted in one step. A database is meant for a quarter as many.
+const MAX_ACCOUNTS_COUNTED: u64 = 50_000;
 
 #[derive(Default)]
 pub(super) struct Packer {
@@ -38,6 +41,9 @@ pub(super) struct Packer {
     next_slow_step: Duration,
     /// Their pages make no sense, which has been reported.
     broken: BTreeSet<Address>,
+    /// The length of [`Worklist::Later`], on which older mail is.
+    later_accounts: u64,
+    next_count: Duration,
 }
 
 /// Goes through one list, and again while that leaves an account with more to do.
@@ -49,6 +55,10 @@ struct Sweep {
 }
 
 impl Sweep {
+    fn has_accounts(&self) -> bool {
+        self.is_under_way || self.next_begins.is_some()
+    }
+
     fn is_due(&self, served: Duration) -> bool {
         self.is_under_way || self.next_begins.is_some_and(|it| it <= served)
     }
@@ -73,7 +83,24 @@ impl Packer {
                 sweep.next_begins.get_or_insert(begins);
             }
         }
+        if self.later.has_accounts() && served >= self.next_count {
+            let count = unless_damaged(Worklist::Later.count(pages, MAX_ACCOUNTS_COUNTED))?;
+            self.later_accounts = count.unwrap_or(self.later_accounts);
+            self.next_count = served + COUNT_INTERVAL;
+        }
         Ok(())
+    }
+
+    /// [`Self::look_at_lists`] counts.
+    pub fn is_count_due(&self, served: Duration) -> bool {
+        self.later.is_due(served) && served >= self.next_count
+    }
+
+    pub fn waiting_accounts(&self) -> u64 {
+        match self.later.has_accounts() {
+            true => self.later_accounts,
+            false => 0,
+        }
     }
 
     pub fn has_work(&self, served: Duration) -> bool {

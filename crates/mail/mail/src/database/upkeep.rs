@@ -99,6 +99,11 @@ impl Database {
         self.upkeep.next_redirect_unix_seconds
     }
 
+    /// How many have older mail to pack, or gaps to close. Zero unless this copy is the serving active.
+    pub fn accounts_to_pack(&self) -> u64 {
+        self.upkeep.packer.waiting_accounts()
+    }
+
     /// Also of the lost pages that a report has no room for.
     pub fn owner_of_lost(&self, page: PageId) -> Option<&Owner> {
         self.quarantine.owner(page)
@@ -143,6 +148,7 @@ impl Database {
                 self.ready.push_back(job.id);
             }
         }
+        self.upkeep.wants_tidying |= self.upkeep.packer.is_count_due(self.served.elapsed());
         if self.upkeep.wants_tidying && now >= self.upkeep.tidied + TIDY_EVERY {
             self.start_tidy(now);
         }

@@ -96,6 +96,15 @@ impl Worklist {
         (key.map(|it| directory::parse_key(it.get(1..).unwrap_or_default()))).transpose()
     }
 
+    pub fn count(self, pages: &mut dyn ReadPages, limit: u64) -> Result<u64> {
+        let prefix = [self as u8];
+        let (mut cursor, mut count) = (TREE.forward(KeyRange::prefix(&prefix)), 0);
+        while count < limit && cursor.next(pages)?.is_some() {
+            count += 1;
+        }
+        Ok(count)
+    }
+
     /// Does some of a listed account's work. With the last of it, the account leaves the list.
     pub fn step(self, pages: &mut WriteMeter, address: &Address) -> Result<Progress> {
         // One that a mover is bringing is listed again when it is adopted.
