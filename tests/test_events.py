@@ -2,6 +2,7 @@
 
 import hmac
 import json
+import re
 from pathlib import Path
 
 from harness import mail
@@ -182,6 +183,33 @@ class Events(ClusterCase):
         self.assertIn("-ERR", session.run("QUIT"))
         self.assertIn(b"-ERR", guesser.line())
         self.assertEqual(fields(history(node, ANN)["events"], "event", "outcome"), [("admin", "ok")])
+
+    def test_a_delivery_that_outlasts_its_account_leaves_no_event(self):
+        node = self.nodes[0]
+        config = Path(node.entry["config"])
+        config.write_text(re.sub(r"(?m)^max_message_bytes = .*", "max_message_bytes = 1048576", config.read_text()))
+        restart(node)
+        self.cluster.wait_healthy()
+        node.lmtp().deliver(ANN, letter("early"))
+        sender = node.lmtp()
+        for line, code in (("MAIL FROM:<late@x.test>", 250), (f"RCPT TO:<{ANN}>", 250), ("DATA", 354)):
+            self.assertEqual(sender.code_for(line.encode()), code)
+
+        def stored_deliveries():
+            history(node, ANN)
+            return sum(it.read_bytes().count(b'"event":"delivery"') for it in (node.data / "events").iterdir())
+
+        self.assertEqual(stored_deliveries(), 1)
+        node.admin("DELETE", f"/v1/users/{ANN}")
+        wait_until(lambda: not stored_deliveries(), "the erasure")
+        # One that is too big is refused without a look at its account.
+        sender.send(b"Subject: big\r\n\r\n" + b"line\r\n" * 200_000 + b".\r\n")
+        self.assertEqual(sender.reply()[0], 552)
+        self.assertEqual(stored_deliveries(), 0)
+
+        node.admin("POST", "/v1/users", {"address": ANN, "password": "the next holder's"})
+        node.lmtp().deliver(ANN, letter("new"))
+        self.assertEqual(fields(history(node, ANN, event="delivery")["events"], "outcome"), [("ok",)])
 
     def test_a_webhook_gets_what_waited_for_it_and_the_rest_is_counted(self):
         node, hook, secret = self.nodes[0], Webhook(), "sixteen-or-more-characters"

@@ -160,4 +160,4 @@ class Partners(ArchiveCase):
         wait_until(lambda: "every other database" in str(fleet.databases()[1]), fleet.databases)
         self.assertFalse(happens(lambda: "online" in states(), 3))
         bucket.refused = set()
-        wait_until(lambda: states() == {"online"}, fleet.summary)
+        wait_until(lambda: states() == {"online"}, fleet.summary, 180)

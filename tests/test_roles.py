@@ -133,6 +133,31 @@ class Revocation(RolesCase):
         others[1].start()
         wait_until(is_refused, "word of the revocation")
 
+    def test_it_is_not_confirmed_until_half_the_nodes_have_saved_it(self):
+        self.start(databases=1, users=1).wait_healthy()
+        (first, *others), leaver = self.cluster.nodes, self.token("admin")
+        backup = self.etcd.back_up()
+        for node in others:
+            node.kill()
+
+        def revoke():
+            return first.http("DELETE", "/v1/tokens/a-admin", f"Bearer {first.token}")[0]
+
+        self.assertEqual(revoke(), 503)
+        others[0].start()
+        wait_until(lambda: revoke() in (204, 404), "a second node to save it")
+        first.kill()
+        others[0].kill()
+        self.etcd.restore(backup)
+        for node in others:
+            node.start()
+
+        def is_refused():
+            self.assertIn(code := others[1].http("GET", "/v1/tokens", leaver)[0], (401, 503))
+            return code == 401
+
+        wait_until(is_refused, "word of the revocation")
+
     def test_it_holds_at_once_and_outlasts_a_restored_coordinator(self):
         self.start(databases=1, users=2).wait_healthy()
         nodes = self.cluster.nodes

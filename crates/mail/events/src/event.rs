@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use jiff::Timestamp;
 use serde::{Serialize, Serializer};
@@ -45,6 +46,9 @@ pub struct Client {
     pub protocol: &'static str,
     #[serde(rename = "client", skip_serializing_if = "Option::is_none")]
     pub address: Option<IpAddr>,
+    /// When it named the account, in its login or RCPT. The address may be another's by now.
+    #[serde(skip)]
+    pub since: Option<Instant>,
     /// What it calls itself.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub app: Option<Box<str>>,
@@ -235,6 +239,8 @@ struct Line<'a> {
     node: u32,
     #[serde(flatten)]
     client: &'a Client,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    session_ms: Option<u64>,
     #[serde(flatten)]
     kind: &'a Kind<'a>,
     id: EventId,
@@ -250,6 +256,8 @@ impl Event<'_> {
             reason: self.reason,
             node,
             client: self.client,
+            session_ms: (self.client.since)
+                .map(|it| it.elapsed().as_micros().div_ceil(1000) as u64),
             kind: &self.kind,
             id: self.id,
         };

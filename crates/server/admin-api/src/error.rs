@@ -32,6 +32,10 @@ pub enum ApiError {
         "the coordinator or most nodes do not answer, so this token may have been revoked. Try again, or use the operator's token"
     )]
     TokenUnchecked,
+    #[error(
+        "too few nodes have saved the revocation, so a restore of etcd could undo it. Repeat this once half of the nodes are up"
+    )]
+    RevocationUnsaved,
     #[error("a token named {0} exists already; revoke it first")]
     TokenExists(String),
     #[error("no token has that name")]
@@ -152,6 +156,7 @@ impl IntoResponse for ApiError {
             | Self::CheckpointFailed(_)
             | Self::SwitchoverUnfinished(_)
             | Self::PreferenceUnrecorded(_)
+            | Self::RevocationUnsaved
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });

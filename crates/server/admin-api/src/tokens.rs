@@ -208,9 +208,12 @@ pub(crate) async fn revoke(
     admin
         .overseer
         .learn(&admin.coordinator.change_orders(revoke).await?.members);
+    // Also if no token has the name, since this may be the second try.
+    if !admin.events.spread_revocations().await {
+        return Err(ApiError::RevocationUnsaved);
+    }
     if hashes.is_empty() {
         return Err(ApiError::NoSuchToken);
     }
-    admin.events.spread_revocations(hashes).await;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -26,8 +26,7 @@ async fn main() -> anyhow::Result<()> {
         protocol: "lmtp",
         address: Some([10, 0, 0, 9].into()),
         app: Some("mx1.example.test".into()),
-        master: None,
-        account_name: None,
+        ..Client::default()
     };
     for number in 0..count {
         let random = twox_hash::XxHash3_64::oneshot(&number.to_le_bytes());

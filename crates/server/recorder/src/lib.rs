@@ -2,6 +2,7 @@
 //!
 //! Each has a queue and a thread of its own, so one that stalls holds up neither mail nor the others.
 
+mod deletions;
 pub mod history;
 mod logins;
 mod settings;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use candor_events::{Queue, Subscriber};
 
+pub use deletions::EventTimes;
 use history::{Bounds, EventHistory};
 pub use logins::UnsavedLogins;
 pub use settings::{Settings, WebhookSettings};
@@ -85,7 +87,11 @@ impl Recorder {
         repeat("events-history", move || writer.work())?;
         let save_interval = Duration::from_secs(settings.save_logins_every_seconds);
         let queue = new_queue();
-        let logins = Arc::new(UnsavedLogins::new(queue.clone(), save_interval));
+        let logins = Arc::new(UnsavedLogins::new(
+            queue.clone(),
+            history.deletions.clone(),
+            save_interval,
+        ));
         subscribe("last_login", &queue, Some(vec!["login".into()]));
         follow_logins(queue, logins.clone(), history.clone())?;
         candor_events::subscribe(node, subscribers);
@@ -94,6 +100,12 @@ impl Recorder {
             history,
             logins,
         })
+    }
+
+    /// From now on, what their sessions do counts for nobody. [`EventHistory::erase`] does the rest.
+    pub fn note_deletions(&self, accounts: &[(String, jiff::Timestamp)]) {
+        self.history.deletions.lock().add(accounts);
+        self.logins.forget(accounts);
     }
 
     /// Call it before the runtime ends.

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::deletions::Deletions;
+
 /// About 20 MB.
 const MAX_ACCOUNTS: usize = 200_000;
 
@@ -17,6 +19,7 @@ pub struct UnsavedLogins {
     pub save_interval: Duration,
     /// Locked while a batch is being noted.
     queue: Mutex<Arc<Queue>>,
+    deletions: Arc<Mutex<Deletions>>,
     latest: Mutex<HashMap<String, Timestamp>>,
 }
 
@@ -29,10 +32,15 @@ struct Login<'a> {
 }
 
 impl UnsavedLogins {
-    pub(super) fn new(queue: Arc<Queue>, save_interval: Duration) -> Self {
+    pub(super) fn new(
+        queue: Arc<Queue>,
+        deletions: Arc<Mutex<Deletions>>,
+        save_interval: Duration,
+    ) -> Self {
         Self {
             save_interval,
             queue: queue.into(),
+            deletions,
             latest: Mutex::default(),
         }
     }
@@ -40,10 +48,11 @@ impl UnsavedLogins {
     pub(super) fn absorb(&self) {
         let queue = self.queue.lock();
         let batch = queue.take();
-        let events = batch.text.split_inclusive(|&it| it == b'\n');
-        let noted = events.filter(|it| self.note(it)).count() as u64;
-        queue.settle(noted, true);
-        queue.settle(batch.events - noted, false);
+        let text = self.deletions.lock().sift(batch.text);
+        let events = text.split_inclusive(|&it| it == b'\n');
+        let dropped = events.filter(|it| !self.note(it)).count() as u64;
+        queue.settle(batch.events - dropped, true);
+        queue.settle(dropped, false);
     }
 
     /// `event` is a login's. False if there is no room for it.

@@ -1,5 +1,7 @@
 //! Whose mail an address or an alias is, with or without a detail (`user+detail@domain`).
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use candor_mail::{Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal};
 
@@ -15,6 +17,7 @@ pub(super) struct Recipient {
     /// For mail to an alias, which must not reach an account that is made at that address meanwhile.
     pub incarnation: Option<Incarnation>,
     pub folder: String,
+    pub named_at: Instant,
     /// The address that was given, less the detail.
     base: String,
     /// With its delimiter.
@@ -43,6 +46,7 @@ impl Found {
         settings: &Settings,
         (asked, base): (&Address, String),
         detail: &str,
+        named_at: Instant,
     ) -> Result<Recipient, Refusal> {
         let (account, (incarnation, new_name)) = (self.account, self.identity.unzip());
         let folder = detail
@@ -58,6 +62,7 @@ impl Found {
             incarnation: incarnation.filter(|_| account != *asked),
             account,
             folder: folder.into(),
+            named_at,
             name: with_detail(&base, detail),
             base,
             detail: detail.into(),
@@ -78,6 +83,7 @@ impl Recipient {
         address: &str,
         message_bytes: u64,
     ) -> Result<Self, Refusal> {
+        let named_at = Instant::now();
         // This keeps a detail from bringing into a header what could break it.
         let plain = address.replace(is_only_for_details, "_");
         plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
@@ -85,7 +91,9 @@ impl Recipient {
             && let Some(found) = find_with_room(service, &whole, message_bytes).await?
         {
             let base = (&whole, spell(&whole, address));
-            return found.into_recipient(service, settings, base, "").await;
+            return found
+                .into_recipient(service, settings, base, "", named_at)
+                .await;
         }
         let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
         for (at, _) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
@@ -94,7 +102,8 @@ impl Recipient {
                 && let Some(found) = find_with_room(service, &shorter, message_bytes).await?
             {
                 let base = (&shorter, spell(&shorter, &given));
-                return (found.into_recipient(service, settings, base, &local[at..])).await;
+                return (found.into_recipient(service, settings, base, &local[at..], named_at))
+                    .await;
             }
         }
         Err(Refusal::NoSuchAccount)

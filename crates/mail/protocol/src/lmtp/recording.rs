@@ -70,14 +70,15 @@ impl Fate {
             Self::Refused(Refusal::NoSuchAccount) => return,
             _ => Default::default(),
         };
-        let renamed = recipient.new_name.as_ref().map(|name| Client {
-            account_name: Some(name.as_str().into()),
+        let client = &Client {
+            account_name: recipient.new_name.as_ref().map(|it| it.as_str().into()),
+            since: Some(recipient.named_at),
             ..arrival.client.clone()
-        });
+        };
         candor_events::record(Event {
             id,
             account: Some(recipient.account.as_str()),
-            client: renamed.as_ref().unwrap_or(arrival.client),
+            client,
             outcome,
             reason: reason.as_deref(),
             kind: Kind::Delivery {

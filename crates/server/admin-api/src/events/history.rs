@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use candor_events::{KINDS, format_time};
 use candor_mail::Address;
+use candor_recorder::EventTimes;
 use candor_recorder::history::{Extract, Search};
 use candor_replica::NodeId;
 use jiff::Timestamp;
@@ -67,9 +68,13 @@ pub(crate) async fn of_account(
     let (mut page, deletions) =
         tokio::join!(admin.events.search(search), admin.events.search(deletions));
     // A node that was down may not have erased them yet.
-    if let Some(deletion) = deletions.events.iter().find(|it| it["outcome"] == "ok") {
-        page.events
-            .retain(|it| it["event"] == "admin" || it["time"].as_str() > deletion["time"].as_str());
+    if let Some(deletion) = deletions.events.iter().find(|it| it["outcome"] == "ok")
+        && let Ok(deleted) = Timestamp::deserialize(&deletion["time"])
+    {
+        page.events.retain(|it| {
+            it["event"] == "admin"
+                || EventTimes::deserialize(it).is_ok_and(|it| !it.began_by(deleted))
+        });
     }
     Ok(Json(page))
 }

@@ -5,6 +5,7 @@ pub mod history;
 mod last_logins;
 mod revocations;
 pub mod timings;
+pub mod troubles;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -52,6 +53,7 @@ enum Question {
     /// With the tokens' hashes.
     SaveRevocations(Vec<String>),
     Revocations,
+    Troubles,
 }
 
 impl Events {
@@ -87,7 +89,7 @@ impl Events {
                 let now = Timestamp::now();
                 let dated = |(account, age)| Some((account, now.checked_sub(age).ok()?));
                 let accounts = Vec::from_iter(accounts.into_iter().filter_map(dated));
-                self.recorder.logins.forget(&accounts);
+                self.recorder.note_deletions(&accounts);
                 self.on_disk(move || history.erase(&accounts)).await?;
                 serde_json::to_vec(&())
             }
@@ -103,10 +105,11 @@ impl Events {
                 serde_json::to_vec(&self.recorder.logins.times_of(&accounts))
             }
             Question::SaveRevocations(hashes) => {
-                self.save_revocations(hashes).await;
+                self.save_revocations(hashes).await.then_some(())?;
                 serde_json::to_vec(&())
             }
             Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
+            Question::Troubles => serde_json::to_vec(&self.own_troubles()),
         };
         answer.ok()
     }

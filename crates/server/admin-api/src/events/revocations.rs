@@ -1,9 +1,13 @@
 //! Nodes tell each other of revoked tokens, since a coordinator that was restored has forgotten some.
 
-use candor_cluster::{Membership, Orders};
+use std::time::Duration;
+
+use candor_cluster::Membership;
 use candor_replica::NodeId;
 
 use super::{Events, QUICK_ANSWER_TIMEOUT, Question};
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 fn revoking(hashes: impl IntoIterator<Item = String>) -> Membership {
     Membership {
@@ -13,11 +17,22 @@ fn revoking(hashes: impl IntoIterator<Item = String>) -> Membership {
 }
 
 impl Events {
-    /// Has every node that is up save them. One that is slow is not waited for.
-    pub(crate) async fn spread_revocations(&self, hashes: Vec<String>) {
-        let (nodes, question) = (self.nodes_up(), Question::SaveRevocations(hashes));
-        self.ask_each::<()>(&nodes, question, QUICK_ANSWER_TIMEOUT)
-            .await;
+    /// Has every node that is up save all that this one knows of. False unless half of all nodes
+    /// have, so that any majority includes one of them.
+    pub(crate) async fn spread_revocations(&self) -> bool {
+        let tokens = self.overseer.membership().named_tokens.into_iter();
+        let hashes = Vec::from_iter(tokens.filter(|it| it.1.is_none()).map(|it| it.0));
+        // A slow node is waited for only if it is needed.
+        for within in [QUICK_ANSWER_TIMEOUT, SAVE_TIMEOUT] {
+            let question = Question::SaveRevocations(hashes.clone());
+            let (saved, _) = self
+                .ask_each::<()>(&self.nodes_up(), question, within)
+                .await;
+            if 2 * saved.len() >= self.host.nodes().len() {
+                return true;
+            }
+        }
+        false
     }
 
     /// False unless most nodes have answered.
@@ -35,15 +50,12 @@ impl Events {
         are_most
     }
 
-    pub(super) async fn save_revocations(&self, hashes: Vec<String>) {
-        let orders = Orders {
-            members: revoking(hashes),
-            ..Orders::default()
-        };
-        self.overseer.save(&orders).await;
+    pub(super) async fn save_revocations(&self, hashes: Vec<String>) -> bool {
+        let news = revoking(hashes);
+        self.overseer.save_within(&news, SAVE_TIMEOUT).await
     }
 
-    fn nodes_up(&self) -> Vec<NodeId> {
+    pub(super) fn nodes_up(&self) -> Vec<NodeId> {
         let nodes = self.host.nodes();
         nodes
             .iter()

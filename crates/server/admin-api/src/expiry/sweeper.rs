@@ -171,16 +171,17 @@ impl Sweeper {
     /// Returns how many messages are known to have gone.
     async fn expire_some(&mut self, account: &Address, name: &str) -> Result<u64, PutOff> {
         let (folder, sweep) = (name.into(), self.present_sweep().await?);
+        let began = Instant::now();
         match self
             .service
             .ask(account, change(RetentionChange::Expire { folder, sweep }))
             .await
         {
             Ok(Answer::Expunged(uids)) if !uids.is_empty() => {
-                record(account, name, Some(&uids));
+                record(account, began, name, Some(&uids));
                 return Ok(uids.len());
             }
-            Err(Refusal::InDoubt) => record(account, name, None),
+            Err(Refusal::InDoubt) => record(account, began, name, None),
             _ => {}
         }
         Ok(0)
@@ -192,12 +193,13 @@ fn change(change: RetentionChange) -> Operation {
 }
 
 /// Without UIDs it is in doubt.
-fn record(account: &Address, folder: &str, uids: Option<&UidSet>) {
+fn record(account: &Address, began: Instant, folder: &str, uids: Option<&UidSet>) {
     candor_events::record(Event {
         id: EventId::draw(),
         account: Some(account.as_str()),
         client: &Client {
             protocol: "expiry",
+            since: Some(began),
             ..Client::default()
         },
         outcome: uids.map_or(Outcome::InDoubt, |_| Outcome::Ok),

@@ -55,6 +55,10 @@ impl Overseer {
         )
     }
 
+    pub fn reaches_coordinator(&self) -> bool {
+        self.0.coordinator.is_reachable()
+    }
+
     pub fn has_own_token(&self) -> bool {
         self.0.cluster.lists_own_token()
     }
@@ -119,10 +123,15 @@ impl Overseer {
 
     /// Before an order is confirmed, so that the coordinator is not alone in knowing it.
     pub async fn save(&self, orders: &Orders) {
-        self.learn(&orders.members);
+        self.save_within(&orders.members, ORDER_SAVE_TIMEOUT).await;
+    }
+
+    /// Returns whether the data folder has it by then.
+    pub async fn save_within(&self, news: &Membership, limit: Duration) -> bool {
+        self.learn(news);
         let mut saved = self.0.saved_membership.subscribe();
-        let has_all = |saved: &Membership| !saved.clone().merge(&orders.members);
-        _ = timeout(ORDER_SAVE_TIMEOUT, saved.wait_for(has_all)).await;
+        let has_all = |saved: &Membership| !saved.clone().merge(news);
+        timeout(limit, saved.wait_for(has_all)).await.is_ok()
     }
 
     /// Ends, with the reason, if this node is removed.

@@ -9,7 +9,7 @@ use super::Severity::{Attention, Note};
 use super::{Problem, ProblemKind, Supplement};
 use crate::doubt::ADVICE;
 use crate::status::{ClusterStatus, NodeStatus};
-use crate::words::count;
+use crate::words::{count, name_nodes};
 
 const ARCHIVE_LAG_WARNING_MS: u64 = 10_000;
 const MAX_DATABASES_NAMED: usize = 12;
@@ -67,8 +67,15 @@ impl UpgradeOverview {
 pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<Problem> {
     let warnings = (status.coordinator_problem.iter()).chain(&status.coordinator_warnings);
     let mut texts = Vec::from_iter(warnings.map(|it| format!("Warning: {it}")));
+    let cut_off = (supplement.troubles.iter()).filter(|it| it.1.lacks_coordinator);
+    let cut_off = Vec::from_iter(cut_off.map(|it| *it.0));
     if !status.coordinator_reachable {
         texts.push("The coordinator does not answer, so nothing can fail over.".to_owned());
+    } else if !cut_off.is_empty() {
+        let nodes = name_nodes(&cut_off);
+        texts.push(format!(
+            "The coordinator does not answer {nodes}, so no copy there can take over."
+        ));
     }
     let of_coordinator = |text| Problem::new(Attention, ProblemKind::Coordinator, text);
     let mut problems = Vec::from_iter(texts.into_iter().map(of_coordinator));

@@ -1,6 +1,6 @@
 //! Each disk's row, and what it has been up to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use candor_host::{DiskNumber, DiskReport, DiskState, FIRST_DISK};
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Severity::{Attention, Critical, Note};
 use super::{Problem, ProblemKind};
+use crate::events::troubles::NodeTroubles;
 use crate::status::{CopySummary, DatabaseStatus, NodeStatus};
 use crate::words::count;
 use candor_replica::NodeId;
@@ -89,6 +90,18 @@ pub(super) fn rows(
         }
     };
     node.disks.iter().map(Some).chain(only).map(row).collect()
+}
+
+/// A disk that retires or fills is only a note, as long as that gets on.
+pub(super) fn raise_stuck(troubles: &BTreeMap<NodeId, NodeTroubles>, problems: &mut [Problem]) {
+    for problem in problems {
+        if problem.kind == ProblemKind::DiskFault
+            && let Some((node, disk)) = problem.node.zip(problem.disk)
+            && (troubles.get(&node)).is_some_and(|it| it.stuck_disks.contains(&disk))
+        {
+            problem.severity = Attention;
+        }
+    }
 }
 
 fn of_device(node: &NodeStatus, report: Option<&DiskReport>) -> Vec<Problem> {

@@ -16,6 +16,7 @@ use candor_replica::NodeId;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::events::troubles::NodeTroubles;
 use crate::fleet::MoveUnderWay;
 use crate::quarantine::Quarantine;
 use crate::status::{ClusterStatus, DatabaseState, DatabaseStatus, Survey};
@@ -79,6 +80,7 @@ pub struct Supplement {
     pub accounts_in_doubt: Vec<DatabaseId>,
     pub rebalancing: bool,
     pub growth: Option<GrowthOverview>,
+    pub troubles: BTreeMap<NodeId, NodeTroubles>,
 }
 
 impl Admin {
@@ -89,10 +91,11 @@ impl Admin {
             (host.assignment(id)).is_none_or(|it| it.epoch.starts_timeline(Epoch(0)))
         };
         let forced = Vec::from_iter(host.layout().database_ids().filter(may_be_in_doubt));
-        let (survey, archive, doubt) = tokio::join!(
+        let (survey, archive, doubt, troubles) = tokio::join!(
             Survey::take_within(host, &nodes, ANSWER_TIMEOUT),
             archive::status_within(host, ANSWER_TIMEOUT),
             doubt::ask(host, forced, ANSWER_TIMEOUT),
+            self.events.troubles(ANSWER_TIMEOUT),
         );
         let orders = self.coordinator.seen_orders().borrow().clone();
         let problem = orders.growth_problem;
@@ -101,6 +104,7 @@ impl Admin {
             accounts_in_doubt: doubt.databases,
             rebalancing: orders.rebalancing,
             growth: orders.growing_to.map(|to| GrowthOverview { to, problem }),
+            troubles,
         };
         let status = self.conclude(&survey);
         Overview::new(ClusterStatus { archive, ..status }, supplement)
@@ -112,6 +116,7 @@ impl Overview {
         let mut problems = cluster::problems(&status, &supplement);
         let archive = cluster::archive(&status, &mut problems);
         let nodes = nodes::rows(&status, &mut problems);
+        disks::raise_stuck(&supplement.troubles, &mut problems);
         databases::add_problems(&status, &mut problems);
         problems.sort_by_key(|it| (it.severity, it.kind));
         let (verdict, headline) = judge(&problems);

@@ -17,6 +17,7 @@ use candor_replica::{DataFolderId, Pacer};
 use candor_store::Position;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::disk::DiskQueue;
 use crate::placements::CopyFolders;
@@ -56,6 +57,8 @@ pub(crate) struct Volume {
     presence: watch::Sender<Option<Result<(), String>>>,
     /// Why the last copy that was to leave it, or come to it, has not.
     obstacle: Mutex<Option<String>>,
+    /// Since when it has had an obstacle, with no copy on its way.
+    held_up_since: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Volumes {
@@ -119,6 +122,7 @@ impl Volumes {
             slow_to_open: Mutex::default(),
             presence: watch::Sender::new(None),
             obstacle: Mutex::default(),
+            held_up_since: Mutex::default(),
             path,
         });
         attached.insert(number, volume.clone());

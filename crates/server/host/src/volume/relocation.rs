@@ -48,7 +48,9 @@ pub(crate) async fn keep_relocating(host: Host, retire_after: Duration) {
                 let deleting = delete_old_copies(host.clone(), volume.clone());
                 deletions.insert(disk, tokio::spawn(deleting));
             }
-            host.relocate_for(&volume).await;
+            let is_held_up = host.relocate_for(&volume).await;
+            let mut since = volume.held_up_since.lock();
+            *since = is_held_up.then(|| since.unwrap_or_else(Instant::now));
         }
     }
 }
@@ -94,12 +96,13 @@ impl Host {
         pages * PAGE_BYTES as u64 + self.layout().log_bytes
     }
 
-    async fn relocate_for(&self, volume: &Volume) {
+    /// Returns whether copies should move, and none does.
+    async fn relocate_for(&self, volume: &Volume) -> bool {
         let (volumes, disk) = (&self.0.volumes, volume.number);
         let wanted = match volumes.duty(disk) {
-            Duty::Serve => return,
+            Duty::Serve => return false,
             Duty::Retire => volumes.manifest.read().copies_on(disk).collect(),
-            Duty::Fill if self.fault_of(volume).is_some() => return,
+            Duty::Fill if self.fault_of(volume).is_some() => return false,
             Duty::Fill => self.copies_to_fill(volume),
         };
         if wanted.is_empty() && volumes.duty(disk) == Duty::Fill && self.arriving().is_none() {
@@ -127,7 +130,9 @@ impl Host {
             }
             *volumes.leaving.lock() = None;
         }
+        let is_held_up = obstacle.is_some() && self.arriving().is_none();
         *volume.obstacle.lock() = obstacle;
+        is_held_up
     }
 
     /// Whether its disk may keep the copy from ever catching up.

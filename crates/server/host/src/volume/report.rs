@@ -1,5 +1,7 @@
 //! What a node says of each of its disks.
 
+use std::time::Duration;
+
 use candor_disk::DatabaseId;
 use candor_replica::{RepairSettings, SpaceReport};
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::manifest::Duty;
 use super::{DiskNumber, FIRST_DISK, Volume};
 use crate::{CopyReport, Host, NodeReport};
+
+/// Longer than an active takes to hand over.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -66,6 +71,13 @@ impl Host {
     pub fn pages_written(&self) -> u64 {
         let volumes = self.0.volumes.attached.read();
         volumes.values().map(|it| it.queue.pages_written()).sum()
+    }
+
+    /// Those whose retiring or filling does not get on.
+    pub fn stuck_disks(&self) -> Vec<DiskNumber> {
+        let mut all = self.0.volumes.all();
+        all.retain(|it| (it.held_up_since.lock()).is_some_and(|it| it.elapsed() >= STUCK_AFTER));
+        all.iter().map(|it| it.number).collect()
     }
 
     pub fn repair_settings(&self) -> RepairSettings {

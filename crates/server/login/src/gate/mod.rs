@@ -53,6 +53,7 @@ pub struct Visitor<Service> {
     named: Option<IpAddr>,
     protocol: &'static str,
     app: Option<Box<str>>,
+    last_login: Option<Instant>,
     standing: Standing,
     master: Master,
     expiry: Option<Instant>,
@@ -133,6 +134,7 @@ impl<Service: MailService> Gate<Service> {
                 _ => "imap",
             },
             app: None,
+            last_login: None,
             standing,
             master: Master::default(),
             expiry: None,
@@ -213,6 +215,7 @@ impl<Service: MailService> Login for Visitor<Service> {
         self.account_name = None;
         let mut attempt = recording::Attempt::begin(&claim);
         let (gate, began) = (&self.gate, Instant::now());
+        self.last_login = Some(began);
         let entry = gate.check(self.client(), claim, &mut attempt.known).await;
         let is_delayed = entry.is_err() && gate.delays_failures;
         let result = entry.and_then(|it| self.enter(it));
@@ -230,6 +233,7 @@ impl<Service: MailService> Login for Visitor<Service> {
 
     fn describe_client(&self) -> candor_events::Client {
         candor_events::Client {
+            since: self.last_login.map(Instant::into_std),
             protocol: self.protocol,
             address: Some(self.named.unwrap_or(self.peer).to_canonical()),
             app: self.app.clone(),

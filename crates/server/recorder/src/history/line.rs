@@ -5,7 +5,7 @@ use twox_hash::XxHash3_64;
 const TIME_BYTES: usize = "2027-01-05T09:30:00.000000Z".len();
 
 #[derive(Clone, Copy)]
-pub(super) struct Line<'a> {
+pub(crate) struct Line<'a> {
     /// Without its line end.
     pub text: &'a [u8],
     pub time: &'a [u8],
@@ -35,18 +35,18 @@ impl<'a> Line<'a> {
 }
 
 /// Without their ends. An unfinished one is left out.
-pub(super) fn split(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn split(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut start = 0;
     memchr::memchr_iter(b'\n', text)
         .map(move |end| &text[std::mem::replace(&mut start, end + 1)..end])
 }
 
 /// As [`Line::account`] has it.
-pub(super) fn spell(account: Option<&str>) -> Vec<u8> {
+pub(crate) fn spell(account: Option<&str>) -> Vec<u8> {
     serde_json::to_vec(&account).expect("any text can be written as JSON")
 }
 
 /// Sealed files are in its order, so it must never change.
-pub(super) fn key_of(account: &[u8]) -> u64 {
+pub(crate) fn key_of(account: &[u8]) -> u64 {
     XxHash3_64::oneshot(account)
 }

@@ -1,25 +1,26 @@
 //! The events of one node, on its disk: `journal/event-history.md`.
 
 mod files;
-mod line;
+pub(crate) mod line;
 mod open_file;
 mod sealed;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use candor_events::{Queue, format_time};
+use candor_events::Queue;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{GATHERING_TIME, IDLE_WAKE_INTERVAL};
+use crate::deletions::Deletions;
 pub use files::Bounds;
 use files::{Files, unless_absent};
 use line::{Line, key_of};
@@ -34,13 +35,14 @@ pub struct EventHistory {
     queue: Arc<Queue>,
     may_store: Box<dyn Fn() -> bool + Send + Sync>,
     files: Mutex<Files>,
+    pub(crate) deletions: Arc<Mutex<Deletions>>,
     /// Held for one sealed file at a time, so that no search meets a block that is half erased.
     sealed_turn: Mutex<()>,
     next_pruning: Mutex<Instant>,
     is_failing: AtomicBool,
 }
 
-/// Times are as [`format_time`] spells them.
+/// Times are as [`candor_events::format_time`] spells them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Search {
     /// Without one, the events that name no account.
@@ -81,6 +83,7 @@ impl EventHistory {
             queue,
             may_store,
             files: Mutex::new(Files::new(folder, bounds)),
+            deletions: Arc::default(),
             sealed_turn: Mutex::default(),
             next_pruning: Mutex::new(Instant::now()),
             is_failing: AtomicBool::new(false),
@@ -92,6 +95,7 @@ impl EventHistory {
         let mut next_pruning = self.next_pruning.lock();
         if Instant::now() >= *next_pruning {
             *next_pruning = Instant::now() + IDLE_WAKE_INTERVAL;
+            self.deletions.lock().forget_old(Timestamp::now());
             if let Err(error) = self.files.lock().prune(now_ms()) {
                 tracing::warn!(%error, "old events could not be deleted; trying again later");
             }
@@ -121,8 +125,9 @@ impl EventHistory {
 
     fn store_waiting(&self, files: &mut Files) -> io::Result<()> {
         let batch = self.queue.take();
-        let stored = match batch.events > 0 && (self.may_store)() {
-            true => files.append(&batch.text, now_ms()),
+        let text = self.deletions.lock().sift(batch.text);
+        let stored = match !text.is_empty() && (self.may_store)() {
+            true => files.append(&text, now_ms()),
             false => Ok(()),
         };
         self.queue.settle(batch.events, stored.is_ok());
@@ -225,18 +230,10 @@ impl EventHistory {
 
     /// Overwrites each account's events up to its time, but for what operators did. It waits for the disk.
     pub fn erase(&self, accounts: &[(String, Timestamp)]) -> io::Result<()> {
-        let mut ends = BTreeMap::<_, String>::new();
-        for (account, time) in accounts {
-            let end = ends.entry(line::spell(Some(account))).or_default();
-            *end = format_time(*time).to_string().max(end.clone());
-        }
-        let keys = BTreeSet::from_iter(ends.keys().map(|it| key_of(it)));
-        let is_doomed = |line: &Line| {
-            line.event != b"admin"
-                && ends
-                    .get(line.account)
-                    .is_some_and(|it| line.time <= it.as_bytes())
-        };
+        let mut deletions = Deletions::default();
+        deletions.add(accounts);
+        let keys = BTreeSet::from_iter(deletions.keys());
+        let is_doomed = |line: &Line| deletions.cover(line);
         let mut files = self.files.lock();
         _ = self.store_waiting(&mut files);
         files.remove_unfinished()?;

@@ -1,4 +1,4 @@
-use candor_events::{Client, Event, EventId, Kind, Outcome};
+use candor_events::{Client, Event, EventId, Kind, Outcome, format_time};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;

@@ -1,0 +1,32 @@
+//! What only a node itself can tell for the overview, and its report has no field for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_host::DiskNumber;
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Events, Question};
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeTroubles {
+    pub lacks_coordinator: bool,
+    /// Those whose retiring or filling does not get on.
+    pub stuck_disks: Vec<DiskNumber>,
+}
+
+impl Events {
+    pub(super) fn own_troubles(&self) -> NodeTroubles {
+        NodeTroubles {
+            lacks_coordinator: !self.overseer.reaches_coordinator(),
+            stuck_disks: self.host.stuck_disks(),
+        }
+    }
+
+    pub(crate) async fn troubles(&self, within: Duration) -> BTreeMap<NodeId, NodeTroubles> {
+        let nodes = self.nodes_up();
+        BTreeMap::from_iter(self.ask_each(&nodes, Question::Troubles, within).await.0)
+    }
+}
