@@ -27,3 +27,5 @@ was refused for the waiting database.
 **Price.** If the holder is really lost and etcd has only restarted, a database whose active lost its role in that wait needs `force-activate`, where it used to go on.
 
 **Left.** The raised promise is in memory. A restart makes the copy untrusted instead, which is no help if the emptied passive was its only acker: the manual lists that case.
+
+**Since then,** [one rule](../only-named-folders-are-witnesses.md) has replaced the fixes of the first, third and fifth rows, and closed that case.

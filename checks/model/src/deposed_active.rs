@@ -1,212 +1,336 @@
-//! A small model of a deposed active beside a new folder, among three nodes.
+//! Three nodes, a coordinator that goes back unseen, and a disk that is replaced.
 //!
-//! It begins after the harm: the old active has missed a failover, the coordinator has forgotten it
-//! unseen, and so has one passive, with its folder. Only the holder has the later mail, and it is down.
-//! The product's own functions decide what a claim says, who may activate and which log wins. The
-//! active's rules are restated. It has noticed that its links broke, so no acker counts for it.
+//! The backup, the restore and the replacement each come at any moment, and any disk may be the one.
+//! A node that is down or cut off is one that takes no step. The product's own functions decide what a
+//! claim says, who may activate and which log wins. The active's rules and the watch's are restated.
+//!
+//! All that is in a log is committed, and an activation is one step from its fences to its publishing.
+//! The main model has those in detail. A real activation gives up after seconds, so it spans no restore.
 
-use candor_replica::decisions::{Heard, Standing, claim, judge, outdates};
+use candor_replica::decisions::{Heard, Standing, Tally, claim, judge_with_votes, outdates};
 use candor_replica::{
     Assignment, CleanStop, DataFolderId, InstanceId, Member, NodeId, NotedCommit,
 };
 use candor_store::{Epoch, Position, Run};
 use stateright::{Model, Property};
 
-pub const NO_LOSS: &str = "no epoch opens without the later mail";
-pub const GOES_ON: &str = "an epoch opens with the later mail";
+pub const NO_LOSS: &str = "no active serves without the saved mail";
+pub const GOES_ON: &str = "an epoch opens with the mail after both faults";
+pub const GOES_ON_BESIDE_NEW_FOLDER: &str = "an epoch opens with one copy and a new folder";
 
-const OLD: usize = 0;
-const HOLDER: usize = 1;
-const EMPTIED: usize = 2;
-const COPIES: [usize; 3] = [OLD, HOLDER, EMPTIED];
-const LAST_EPOCH: Epoch = Epoch(4);
+const COPIES: [usize; 3] = [0, 1, 2];
 const EPOCH_BYTES: u64 = 1000;
 
 /// A rule to break, to show that the search can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    OnlyActiveAwaitsThirdCopy,
-    HandsOverToNewFolder,
-    StaysTrusted,
-    ForgetsThatItWasSuperseded,
-    /// In place of its promise, when it is superseded. A swap of its own can reach that version.
-    RaisesVersion,
-    NewFolderCountsForCleanStop,
+    /// In an activation, a folder counts if the record names none for its node.
+    UnknownFolderCounts,
+    /// The same, if the record names another.
+    OtherFolderCounts,
+    NamesUnknownFolderUnconfirmed,
+    NamesOtherFolderUnconfirmed,
+    OwnWriteProvesWatch,
+    NewFolderProvesWatch,
+    IgnoresBrokenWatch,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct DeposedActive {
-    /// In the restored record. If not, the emptied passive is the only acker.
-    pub holder_is_acker: bool,
-    pub holder_may_die: bool,
-    pub active_may_restart: bool,
-    pub mutations: &'static [Mutation],
+    /// To the coordinator, before and after the restore together.
+    pub writes: u8,
+    pub restarts: u8,
+    /// Also before, which makes the search several times longer.
+    pub replaces_before_mail: bool,
+    pub mutation: Option<Mutation>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Identity {
+    instance: u8,
+    folder: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Record {
-    version: u64,
-    epoch: Epoch,
+    version: u8,
+    epoch: u8,
+    published: u8,
+    active: u8,
+    ackers: [bool; 3],
+    members: [Option<Identity>; 3],
     doubted: bool,
-    names_new_folder: bool,
     has_word_of_stop: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Replica {
-    /// How many epochs its log has. The second has the later mail.
-    epochs: usize,
-    promised: Epoch,
-    version: u64,
-    trusted: bool,
-    has_restarted: bool,
+struct Log {
+    /// A bit for each.
+    epochs: u16,
+    has_mail: bool,
+    marked_version: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Active {
-    feeds_new_folder: bool,
-    has_stopped: bool,
+struct Replica {
+    identity: Identity,
+    log: Log,
+    promised: u8,
+    version: u8,
+    trusted: bool,
+    is_watch_proven: bool,
+    /// The record that it last wrote, while it is a candidate or the active.
+    own: Option<Record>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     record: Record,
+    backup: Option<Record>,
     copies: [Replica; 3],
-    active: Option<Active>,
-    is_holder_up: bool,
-    /// The copy that made the record's claim, and what each copy said when it was fenced.
-    candidate: Option<(usize, [Option<Replica>; 3])>,
-    /// The last epoch of the log that a candidate has adopted. That ends the search.
-    adopted: Option<Epoch>,
+    writes: u8,
+    restarts: u8,
+    has_just_claimed: bool,
+    is_restored: bool,
+    is_replaced: bool,
+    is_mail_saved: bool,
+    is_mail_lost: bool,
+    has_gone_on: bool,
+    has_gone_on_beside_new_folder: bool,
 }
 
+/// Of two copies, the first takes the step, with the second.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Follow,
-    CatchUp,
-    NameNewFolder,
-    LearnOfSwap,
-    Stop,
-    Restart,
-    StartHolder,
-    KillHolder,
-    /// The holder answers the active's greeting.
-    Supersede,
-    HandOver,
-    Claim {
-        by: usize,
-        hears_holder: bool,
-    },
-    Fence(usize),
-    Open,
+    BackUp,
+    Restore,
+    ReplaceDisk(usize),
+    Restart(usize),
+    StopCleanly(usize),
+    /// For a failover or a handover, so whatever the others would say.
+    Claim(usize),
+    Activate(usize, usize),
+    ActivateWithAll(usize, usize),
+    /// The active writes its record unchanged.
+    Rewrite(usize),
+    Feed(usize, usize),
+    Name(usize, usize),
+    Drop(usize, usize),
+    PutRecordBack(usize, usize),
+    /// An acker that counts echoes a probe. Reads can then be answered.
+    Probe(usize, usize),
+    SaveMail(usize, usize),
 }
 
 fn node(index: usize) -> NodeId {
     NodeId(index as u32)
 }
 
+fn third(one: usize, other: usize) -> usize {
+    3 - one - other
+}
+
+impl Identity {
+    fn member(self) -> Member {
+        let folder = DataFolderId(self.folder.into());
+        Member::succeeding(None, InstanceId(self.instance.into()), folder)
+    }
+}
+
 impl Record {
-    fn successor(self) -> Self {
-        let version = self.version + 1;
-        Self { version, ..self }
+    fn assignment(self) -> Assignment {
+        let published_epoch = Epoch(self.published.into());
+        let stop = CleanStop {
+            epoch: published_epoch,
+            position: Position::START + EPOCH_BYTES,
+            id: None,
+        };
+        let member = |it: usize| Some((node(it), self.members[it]?.member()));
+        Assignment {
+            version: self.version.into(),
+            epoch: Epoch(self.epoch.into()),
+            published_epoch,
+            active: node(self.active.into()),
+            doubted: self.doubted,
+            ackers: Vec::from_iter(COPIES.into_iter().filter(|&it| self.ackers[it]).map(node)),
+            members: COPIES.into_iter().filter_map(member).collect(),
+            clean_stop: self.has_word_of_stop.then(|| Box::new(stop)),
+            ..Assignment::new(COPIES.map(node).into())
+        }
     }
 }
 
 impl Replica {
-    fn standing(self, index: usize) -> Standing {
-        let run = |(parent, epoch, offset)| Run {
+    fn standing(self) -> Standing {
+        let mut parent = Epoch(0);
+        let epochs = (1..u16::BITS).filter(|it| self.log.epochs & (1 << it) != 0);
+        let runs = (0..).zip(epochs).map(|(at, epoch): (u64, _)| Run {
             epoch: Epoch(epoch),
-            start: Position::START + offset,
-            end: Position::START + offset + EPOCH_BYTES,
-            parent: Epoch(parent),
-        };
+            start: Position::START + at * EPOCH_BYTES,
+            end: Position::START + (at + 1) * EPOCH_BYTES,
+            parent: std::mem::replace(&mut parent, Epoch(epoch)),
+        });
         Standing {
-            instance: InstanceId(self.has_restarted.into()),
-            folder: DataFolderId((index == EMPTIED).into()),
-            promised: self.promised,
-            version: self.version,
+            instance: self.identity.member().instance,
+            folder: self.identity.member().folder,
+            promised: Epoch(self.promised.into()),
+            version: self.version.into(),
             trusted: self.trusted,
-            runs: [(0, 1, 0), (1, 2, EPOCH_BYTES)].map(run)[..self.epochs].to_vec(),
+            runs: runs.collect(),
             ..Standing::default()
         }
+    }
+
+    fn published(self) -> Option<Record> {
+        self.own.filter(|it| it.published == it.epoch)
+    }
+
+    fn restart(&mut self) {
+        self.identity.instance += 1;
+        *self = Self {
+            identity: self.identity,
+            log: self.log,
+            promised: self.log.epochs.checked_ilog2().unwrap_or(0) as u8,
+            version: self.log.marked_version,
+            ..Self::default()
+        };
+    }
+}
+
+impl World {
+    fn names_folder(&self, record: Record, index: usize) -> bool {
+        record.members[index].is_some_and(|it| it.folder == self.copies[index].identity.folder)
+    }
+
+    fn would_follow(&self, active: usize, passive: usize) -> bool {
+        let (active, passive) = (self.copies[active], self.copies[passive]);
+        passive.promised <= active.promised && passive.log.epochs & !active.log.epochs == 0
+    }
+
+    fn feed(&mut self, active: usize, passive: usize) -> Option<Record> {
+        let (own, log) = (self.copies[active].published()?, self.copies[active].log);
+        self.would_follow(active, passive).then_some(())?;
+        let it = &mut self.copies[passive];
+        (it.log, it.promised, it.trusted, it.own) = (log, own.epoch, true, None);
+        it.version = it.version.max(log.marked_version);
+        Some(own)
+    }
+
+    fn probe(&mut self, active: usize, acker: usize) -> Option<Record> {
+        let own = self.feed(active, acker)?;
+        let is_named = own.members[acker] == Some(self.copies[acker].identity);
+        (own.ackers[acker] && is_named).then_some(())?;
+        self.copies[active].is_watch_proven = true;
+        self.is_mail_lost |= self.is_mail_saved && !self.copies[active].log.has_mail;
+        Some(own)
     }
 }
 
 impl DeposedActive {
     fn has(&self, mutation: Mutation) -> bool {
-        self.mutations.contains(&mutation)
+        self.mutation == Some(mutation)
     }
 
-    fn assignment(&self, record: Record) -> Assignment {
-        let first = Member::succeeding(None, InstanceId(0), DataFolderId(0));
-        let member = |index| match index == EMPTIED && record.names_new_folder {
-            true => Member::succeeding(Some(first), InstanceId(1), DataFolderId(1)),
-            false => first,
-        };
-        let stop = CleanStop {
-            epoch: Epoch(1),
-            position: Position::START + EPOCH_BYTES,
-            id: None,
-        };
-        let holder = self.holder_is_acker.then_some(HOLDER);
-        Assignment {
-            version: record.version,
-            epoch: record.epoch,
-            published_epoch: Epoch(1),
-            doubted: record.doubted,
-            ackers: holder.into_iter().chain([EMPTIED]).map(node).collect(),
-            members: COPIES.map(|it| (node(it), member(it))).into(),
-            clean_stop: record.has_word_of_stop.then(|| Box::new(stop)),
-            ..Assignment::new(COPIES.map(node).into())
+    /// A published active's write. Each passive of that epoch is taken to see it on its watch.
+    fn write(&self, world: &mut World, active: usize, mut record: Record) {
+        (record.version, world.has_just_claimed) = (record.version + 1, false);
+        (world.record, world.writes) = (record, world.writes + 1);
+        (world.copies[active].own, world.copies[active].version) = (Some(record), record.version);
+        for it in COPIES {
+            world.copies[it].is_watch_proven |= world.copies[it].promised == record.epoch
+                && (it != active || self.has(Mutation::OwnWriteProvesWatch))
+                && (world.names_folder(record, it) || self.has(Mutation::NewFolderProvesWatch));
         }
     }
 
-    /// `Role::change`.
-    fn end_role(&self, world: &mut World) {
-        if world.active.take().is_some_and(|it| it.feeds_new_folder) {
-            world.copies[OLD].trusted = self.has(Mutation::StaysTrusted);
+    fn enrol(&self, world: &mut World, active: usize, acker: usize, mut record: Record) {
+        record.ackers[acker] = true;
+        for it in [active, acker] {
+            record.members[it] = Some(world.copies[it].identity);
         }
+        self.write(world, active, record);
+        world.copies[active].log.marked_version = world.record.version;
     }
 
-    fn claim(&self, world: &mut World, by: usize, heard: &[usize]) -> Option<()> {
-        (world.record.epoch < LAST_EPOCH && heard.contains(&by)).then_some(())?;
-        let standings = Vec::from_iter(heard.iter().map(|&it| world.copies[it].standing(it)));
-        let known = self.assignment(world.record);
-        let claim = claim(node(by), InstanceId(0), &known, standings.iter())?;
-        let record = &mut world.record;
-        (record.version, record.epoch, record.doubted) =
-            (claim.version, claim.epoch, claim.doubted);
-        world.candidate = Some((by, [None; 3]));
-        self.fence(world, by)
+    /// `Active::review_newcomers`.
+    fn name(&self, world: &mut World, active: usize, passive: usize) -> Option<()> {
+        let own = (world.feed(active, passive)).filter(|it| *it == world.record)?;
+        let is_named = own.members[passive] == Some(world.copies[passive].identity);
+        let is_admitted = world.names_folder(own, passive)
+            || world.would_follow(active, third(active, passive))
+            || world.copies[active].is_watch_proven
+            || self.has(match own.members[passive] {
+                None => Mutation::NamesUnknownFolderUnconfirmed,
+                Some(_) => Mutation::NamesOtherFolderUnconfirmed,
+            });
+        (is_admitted && !(is_named && own.ackers[passive]))
+            .then(|| self.enrol(world, active, passive, own))
     }
 
-    fn fence(&self, world: &mut World, index: usize) -> Option<()> {
-        (index != HOLDER || world.is_holder_up).then_some(())?;
-        if index == OLD {
-            self.end_role(world);
-        }
-        world.copies[index].promised = world.record.epoch;
-        world.candidate.as_mut()?.1[index].get_or_insert(world.copies[index]);
+    fn claim(&self, world: &mut World, by: usize) -> Option<()> {
+        let (known, standing) = (world.record.assignment(), world.copies[by].standing());
+        let claim = claim(node(by), standing.instance, &known, [&standing].into_iter())?;
+        let (record, it) = (&mut world.record, &mut world.copies[by]);
+        (record.version, record.epoch) = (claim.version as u8, claim.epoch.0 as u8);
+        record.doubted = claim.doubted;
+        (it.own, it.promised, it.version) = (Some(*record), record.epoch, record.version);
+        (world.writes, world.has_just_claimed) = (world.writes + 1, true);
         Some(())
     }
 
-    /// `Candidate::adopt`. A copy that stays up is taken to answer within the grace.
-    fn open(&self, world: &World) -> Option<Epoch> {
-        let (candidate, answers) = world.candidate?;
-        let answer = |index: usize| Some((node(index), answers[index]?.standing(index)));
-        let heard = Heard::from_iter(COPIES.into_iter().filter_map(answer));
-        let awaits_rival = answers[OLD].is_some()
-            && (candidate == OLD || !self.has(Mutation::OnlyActiveAwaitsThirdCopy))
-            && world.record.names_new_folder
-            && world.is_holder_up
-            && answers[HOLDER].is_none();
-        let mut claim = self.assignment(world.record);
-        if self.has(Mutation::NewFolderCountsForCleanStop) && world.record.has_word_of_stop {
-            claim.members.remove(&node(EMPTIED));
+    /// The first of `fenced` is the candidate, and the second becomes its acker.
+    fn activate(&self, world: &mut World, fenced: &[usize]) -> Option<()> {
+        let (by, acker) = (fenced[0], fenced[1]);
+        let is_claim = |it: &Record| *it == world.record && it.published < it.epoch;
+        let own = world.copies[by].own.filter(is_claim)?;
+        (fenced[1..]
+            .iter()
+            .all(|&it| world.copies[it].promised < own.epoch))
+        .then_some(())?;
+        let answer = |&it: &usize| (node(it), world.copies[it].standing());
+        let (heard, mut claim) = (
+            Heard::from_iter(fenced.iter().map(answer)),
+            own.assignment(),
+        );
+        for (&node, its) in &heard {
+            if self.has(Mutation::UnknownFolderCounts) {
+                let stranger = Member::succeeding(None, InstanceId(u64::MAX), its.folder);
+                claim.members.entry(node).or_insert(stranger);
+            } else if self.has(Mutation::OtherFolderCounts) {
+                (claim.members.entry(node)).and_modify(|it| it.folder = its.folder);
+            }
         }
-        (!awaits_rival && !heard.values().any(|its| outdates(its, &claim))).then_some(())?;
-        let permit = judge(&claim, NotedCommit::default(), &heard).ok()?;
-        Some(permit.chain.last().map_or(Epoch(0), |run| run.epoch))
+        (!heard.values().any(|its| outdates(its, &claim))).then_some(())?;
+        let tally = Tally {
+            has_watched: world.copies[by].is_watch_proven,
+            ..Tally::default()
+        };
+        let permit = judge_with_votes(&claim, NotedCommit::default(), &heard, &tally).ok()?;
+
+        let epochs: u16 = permit.chain.iter().map(|run| 1 << run.epoch.0).sum();
+        let mut logs = fenced.iter().map(|&it| world.copies[it].log);
+        let has_mail = logs.any(|log| log.epochs == epochs && log.has_mail);
+        world.is_mail_lost |= world.is_mail_saved && !has_mail;
+        world.has_gone_on = has_mail && world.is_restored && world.is_replaced;
+        world.has_gone_on_beside_new_folder = fenced.len() == 2 && !world.names_folder(own, acker);
+        for &it in fenced {
+            (world.copies[it].promised, world.copies[it].own) = (own.epoch, None);
+        }
+        let it = &mut world.copies[by];
+        (it.log.epochs, it.log.has_mail, it.trusted) = (epochs | 1 << own.epoch, has_mail, true);
+        let published = Record {
+            published: own.epoch,
+            active: by as u8,
+            ackers: [false; 3],
+            doubted: false,
+            has_word_of_stop: false,
+            ..own
+        };
+        let opened = world.copies[by].log;
+        self.enrol(world, by, acker, published);
+        world.feed(by, acker)?;
+        world.copies[acker].log = opened;
+        Some(())
     }
 }
 
@@ -214,135 +338,138 @@ impl Model for DeposedActive {
     type State = World;
     type Action = Step;
 
+    /// The first epoch is published, with one acker or with two.
     fn init_states(&self) -> Vec<World> {
-        let copy = |epochs, promised, version, has_restarted: bool| Replica {
-            epochs,
-            promised: Epoch(promised),
-            version,
-            trusted: !has_restarted,
-            has_restarted,
-        };
-        vec![World {
-            record: Record {
-                version: 1,
-                epoch: Epoch(1),
-                ..Record::default()
+        let copy = Replica {
+            log: Log {
+                epochs: 1 << 1,
+                has_mail: false,
+                marked_version: 1,
             },
-            copies: [
-                copy(1, 1, 1, false),
-                copy(2, 2, 3, true),
-                copy(0, 0, 0, true),
-            ],
-            active: Some(Active::default()),
-            ..World::default()
-        }]
+            promised: 1,
+            version: 1,
+            trusted: true,
+            is_watch_proven: true,
+            ..Replica::default()
+        };
+        let world = |has_second_acker: bool| {
+            let first = Some(Identity::default());
+            let record = Record {
+                version: 1,
+                epoch: 1,
+                published: 1,
+                ackers: [false, true, has_second_acker],
+                members: [first, first, first.filter(|_| has_second_acker)],
+                ..Record::default()
+            };
+            let own = Some(record);
+            World {
+                record,
+                copies: [Replica { own, ..copy }, copy, copy],
+                ..World::default()
+            }
+        };
+        [false, true].map(world).into()
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         use Step::*;
-        if world.adopted.is_some() {
+        if world.is_mail_lost {
             return;
         }
-        steps.extend([
-            Follow,
-            CatchUp,
-            NameNewFolder,
-            LearnOfSwap,
-            StartHolder,
-            Open,
-        ]);
-        steps.extend(COPIES.map(Fence));
-        steps.extend(world.is_holder_up.then_some(Supersede));
-        steps.extend(self.holder_may_die.then_some(KillHolder));
-        steps.extend(self.has(Mutation::HandsOverToNewFolder).then_some(HandOver));
-        if self.active_may_restart {
-            steps.extend([Stop, Restart]);
-        }
-        if world.active.is_none() {
-            for hears_holder in [false, world.is_holder_up] {
-                steps.extend(COPIES.map(|by| Claim { by, hears_holder }));
+        steps.extend((!world.is_restored).then_some(world.backup.map_or(BackUp, |_| Restore)));
+        let may_save = !world.is_mail_saved && (world.backup.is_some() || world.is_restored);
+        let may_replace = !world.is_replaced && (world.is_mail_saved || self.replaces_before_mail);
+        // One claim straight after another only raises the numbers.
+        let may_claim = !world.has_just_claimed;
+        for by in COPIES {
+            steps.extend([Restart(by), StopCleanly(by)]);
+            steps.extend(may_claim.then_some(Claim(by)));
+            steps.extend(may_replace.then_some(ReplaceDisk(by)));
+            steps.extend(world.is_restored.then_some(Rewrite(by)));
+            let Some(own) = world.copies[by].own else {
+                continue;
+            };
+            for with in COPIES.into_iter().filter(|&it| it != by) {
+                steps.extend([Activate, ActivateWithAll, Probe].map(|it| it(by, with)));
+                steps.extend([Name, Drop, PutRecordBack].map(|it| it(by, with)));
+                steps.extend((!world.names_folder(own, with)).then_some(Feed(by, with)));
+                steps.extend(may_save.then_some(SaveMail(by, with)));
             }
         }
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = *world;
-        let has_caught_up = world.copies[EMPTIED].trusted;
+        (next.has_gone_on, next.has_gone_on_beside_new_folder) = (false, false);
+        let is_current = |it: &Record| *it == world.record;
         match step {
-            Step::Follow => next.active.as_mut()?.feeds_new_folder = true,
-            Step::CatchUp => {
-                world.active.filter(|it| it.feeds_new_folder)?;
-                (next.copies[EMPTIED].epochs, next.copies[EMPTIED].trusted) = (1, true);
-            }
-            Step::NameNewFolder => {
-                let is_due = has_caught_up && !world.record.names_new_folder;
-                world.active.filter(|it| is_due && !it.has_stopped)?;
-                next.record = Record {
-                    names_new_folder: true,
-                    ..world.record.successor()
-                };
-            }
-            Step::LearnOfSwap => {
-                next.copies[OLD].version = world.copies[OLD].version.max(world.record.version);
-            }
-            Step::Stop => {
-                next.active
-                    .as_mut()
-                    .filter(|it| !it.has_stopped)?
-                    .has_stopped = true;
-                if !world.record.names_new_folder {
-                    next.record = Record {
-                        has_word_of_stop: true,
-                        ..world.record.successor()
-                    };
+            Step::BackUp => next.backup = Some(world.record),
+            Step::Restore => {
+                (next.record, next.is_restored) = (next.backup.take()?, true);
+                next.has_just_claimed = false;
+                for it in &mut next.copies {
+                    it.is_watch_proven &= self.has(Mutation::IgnoresBrokenWatch);
                 }
             }
-            Step::Restart => {
-                let old = &mut next.copies[OLD];
-                (old.trusted, old.has_restarted) = (false, true);
-                (old.version, old.promised) = (world.record.version, world.record.epoch);
-                next.active = None;
-                next.candidate.take_if(|it| it.0 == OLD);
+            Step::ReplaceDisk(index) => {
+                let it = &mut next.copies[index];
+                (it.log, it.identity.folder, next.is_replaced) = (Log::default(), 1, true);
+                it.restart();
             }
-            Step::StartHolder => next.is_holder_up = true,
-            Step::KillHolder => {
-                next.is_holder_up = false;
-                next.copies[HOLDER].promised = Epoch(2);
-                next.candidate.take_if(|it| it.0 == HOLDER);
-            }
-            Step::Supersede => {
-                world.active?;
-                if self.has(Mutation::RaisesVersion) {
-                    next.copies[OLD].version += 1;
-                } else if !self.has(Mutation::ForgetsThatItWasSuperseded) {
-                    next.copies[OLD].promised = Epoch(2);
+            Step::Restart(by) | Step::StopCleanly(by) => {
+                if step == Step::StopCleanly(by) {
+                    let mut own = world.copies[by].published().filter(is_current)?;
+                    own.has_word_of_stop = true;
+                    self.write(&mut next, by, own);
                 }
-                self.end_role(&mut next);
+                next.copies[by].restart();
+                next.restarts += 1;
             }
-            Step::HandOver => {
-                world.active.filter(|_| has_caught_up)?;
-                self.claim(&mut next, EMPTIED, &[EMPTIED])?;
+            Step::Rewrite(by) => {
+                let own = world.copies[by].published().filter(is_current)?;
+                self.write(&mut next, by, own);
             }
-            Step::Claim { by, hears_holder } => {
-                let heard: &[usize] = if hears_holder {
-                    &COPIES
-                } else {
-                    &[OLD, EMPTIED]
-                };
-                self.claim(&mut next, by, heard)?;
+            Step::Claim(by) => self.claim(&mut next, by)?,
+            Step::Activate(by, with) => self.activate(&mut next, &[by, with])?,
+            Step::ActivateWithAll(by, with) => {
+                self.activate(&mut next, &[by, with, third(by, with)])?;
             }
-            Step::Fence(index) => self.fence(&mut next, index)?,
-            Step::Open => next.adopted = self.open(world),
+            Step::Feed(by, passive) => _ = next.feed(by, passive)?,
+            Step::Name(by, passive) => self.name(&mut next, by, passive)?,
+            Step::Drop(by, acker) => {
+                let mut own = next.feed(by, third(by, acker)).filter(is_current)?;
+                let staying = third(by, acker);
+                let is_named = own.members[staying] == Some(world.copies[staying].identity);
+                (own.ackers[staying] && is_named && own.ackers[acker]).then_some(())?;
+                own.ackers[acker] = false;
+                self.write(&mut next, by, own);
+            }
+            Step::PutRecordBack(by, acker) => {
+                let own = next.probe(by, acker)?;
+                (world.record.epoch <= own.epoch && world.record.version < own.version)
+                    .then(|| self.write(&mut next, by, own))?;
+            }
+            Step::Probe(by, acker) => _ = next.probe(by, acker)?,
+            Step::SaveMail(by, acker) => {
+                (next.copies[by].log.has_mail, next.is_mail_saved) = (true, true);
+                next.probe(by, acker)?;
+            }
         }
-        (next != *world).then_some(next)
+        // Until the restore every watch is right, and a proven one only allows more.
+        for it in &mut next.copies {
+            it.is_watch_proven |= !next.is_restored;
+        }
+        (next.writes <= self.writes && next.restarts <= self.restarts).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(NO_LOSS, |_, world: &World| {
-                world.adopted.is_none_or(|it| it == Epoch(2))
+            Property::always(NO_LOSS, |_, world: &World| !world.is_mail_lost),
+            Property::sometimes(GOES_ON, |_, world: &World| world.has_gone_on),
+            Property::sometimes(GOES_ON_BESIDE_NEW_FOLDER, |_, world: &World| {
+                world.has_gone_on_beside_new_folder
             }),
-            Property::sometimes(GOES_ON, |_, world: &World| world.adopted == Some(Epoch(2))),
         ]
     }
 }

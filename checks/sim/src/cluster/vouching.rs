@@ -49,12 +49,15 @@ impl Cluster {
         self.input(node, Input::Watched(watched));
     }
 
-    /// There a copy has no use for the watch until a folder has been replaced.
+    /// No node is asked what it remembers there. The patrol that follows drives the copy.
     pub(super) fn watch_among_three(&mut self, node: NodeId) {
-        let record = self.assignment().clone();
-        let has_new_folder = record.members.values().any(|it| it.former_folder.is_some());
-        if has_new_folder && self.reaches_coordinator(node) {
-            self.show_record(node, &record);
+        let watched = Watched::new(self.coordinator.breaks[node], self.assignment());
+        let clock = self.nodes[node].clock.read(self.now);
+        if !self.swarm.moves_copies
+            && self.reaches_coordinator(node)
+            && let Some(database) = self.process(node).database()
+        {
+            database.handle(clock, Input::Watched(watched));
         }
     }
 

@@ -137,6 +137,11 @@ impl Cluster {
         Self::settled(seed, |it| Swarm::calm(it).with_moves().with_operator())
     }
 
+    /// A calm cluster before its first activation.
+    pub fn unsettled(seed: u64) -> Self {
+        Self::new(seed, Swarm::calm)
+    }
+
     pub(super) fn settled(seed: u64, swarm: impl FnOnce(&mut Random) -> Swarm) -> Self {
         let mut cluster = Self::new(seed, swarm);
         cluster.await_health();

@@ -151,3 +151,118 @@ fn an_active_with_one_acker_waits_if_it_is_deposed_during_a_swap() {
     };
     scenario(script);
 }
+
+/// Starts the new folder, and the holder only once the other two have shown that they wait.
+fn assert_waits_for_holder(cluster: &mut Cluster, [stale, holder, emptied]: [NodeId; 3]) {
+    cluster.start(emptied);
+    cluster.run_for(8 * SECOND);
+    assert_nothing_is_answered(cluster, stale);
+    cluster.start(holder);
+    assert_delivers_within(cluster, stale, 8 * SECOND);
+}
+
+fn cut_off(cluster: &mut Cluster, node: NodeId) {
+    cluster.isolate(node);
+    cluster.cut_off_coordinator(node);
+}
+
+fn drop_acker(cluster: &mut Cluster, node: NodeId) {
+    cluster.kill(node);
+    assert!(cluster.run_until(8 * SECOND, |it| !it.assignment().ackers.contains(&node)));
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn it_waits_if_the_backup_is_from_before_a_passive_first_became_an_acker() {
+    let mut runs = 0;
+    for seed in 0..SEEDS {
+        let mut cluster = Cluster::unsettled(seed);
+        // So the watches are open before the first record is published.
+        cluster.isolate(NODES[0]);
+        cluster.run_for(SECOND);
+        cluster.heal_network();
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().serving().is_some()));
+        let (old, ackers) = (cluster.assignment().active, &cluster.assignment().ackers);
+        let [holder] = ackers[..] else { continue };
+        let emptied = NodeId(3 - old.0 - holder.0);
+        cluster.kill(emptied);
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.assignment().members.contains_key(&emptied));
+        cluster.back_up_coordinator();
+        cut_off(&mut cluster, old);
+        cluster.start(emptied);
+        assert_delivers_within(&mut cluster, holder, 8 * SECOND);
+        forget_failover(&mut cluster, [old, holder, emptied]);
+        assert_waits_for_holder(&mut cluster, [old, holder, emptied]);
+        cluster.finish();
+        runs += 1;
+    }
+    assert!(runs > 0);
+}
+
+#[test]
+fn it_waits_if_the_backup_has_the_successors_claim() {
+    scenario(|cluster, nodes @ [old, holder, _]| {
+        cut_off(cluster, old);
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().serving().is_none()));
+        cluster.back_up_coordinator();
+        assert_delivers_within(cluster, holder, 4 * SECOND);
+        forget_failover(cluster, nodes);
+        assert_waits_for_holder(cluster, nodes);
+    });
+}
+
+#[test]
+fn it_waits_after_a_restart_with_the_emptied_passive_as_its_only_acker() {
+    scenario(|cluster, nodes @ [old, holder, _]| {
+        drop_acker(cluster, holder);
+        cluster.back_up_coordinator();
+        cluster.kill(old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, holder, 8 * SECOND);
+        forget_failover(cluster, nodes);
+        cluster.start(old);
+        assert_waits_for_holder(cluster, nodes);
+    });
+}
+
+#[test]
+fn an_acker_that_was_dropped_unawares_waits_too() {
+    scenario(|cluster, [holder, stale, emptied]| {
+        drop_acker(cluster, emptied);
+        cluster.back_up_coordinator();
+        cut_off(cluster, stale);
+        cluster.start(emptied);
+        assert_delivers_within(cluster, holder, 8 * SECOND);
+        forget_failover(cluster, [stale, holder, emptied]);
+        assert_waits_for_holder(cluster, [stale, holder, emptied]);
+    });
+}
+
+#[test]
+fn an_acker_whose_watch_is_unbroken_fails_over_with_a_new_folder() {
+    scenario(|cluster, [active, acker, emptied]| {
+        drop_acker(cluster, emptied);
+        cluster.replace_folder(emptied);
+        cluster.kill(active);
+        cluster.start(emptied);
+        assert_delivers_within(cluster, acker, 4 * SECOND);
+    });
+}
+
+#[test]
+fn a_disk_that_was_once_replaced_makes_no_handover_wait_for_a_silent_copy() {
+    scenario(|cluster, [_, heir, silent]| {
+        drop_acker(cluster, heir);
+        cluster.replace_folder(heir);
+        cluster.start(heir);
+        cluster.await_health();
+        cluster.pause(silent);
+        let began = cluster.now();
+        cluster.switch_over(heir);
+        assert!(cluster.run_until(4 * SECOND, |it| it.assignment().serving() == Some(heir)));
+        let took = cluster.now() - began;
+        assert!(took <= 2 * PROMPT, "the handover took {took:?}");
+        cluster.resume(silent);
+    });
+}

@@ -143,6 +143,11 @@ impl Assignment {
         (self.members.get(&node)).is_some_and(|member| member.instance == instance)
     }
 
+    /// Whether `node` last became the active or an acker in `folder`. Without an entry, it did in none.
+    pub(crate) fn names_folder(&self, node: NodeId, folder: DataFolderId) -> bool {
+        (self.members.get(&node)).is_some_and(|member| member.folder == folder)
+    }
+
     /// The highest commit position that the coordinator knows of, given the nodes' notes.
     pub(crate) fn known_commit(&self, noted: NotedCommit) -> NotedCommit {
         noted.max(self.commit_at_drop.unwrap_or_default())

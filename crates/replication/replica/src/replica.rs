@@ -112,7 +112,7 @@ impl Replica {
                 self.role.coordinator_answered(cx, answer);
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
-            Input::Watched(record) => cx.coordinator.watched = Some(record),
+            Input::Watched(record) => cx.take_watched(record),
             Input::NotRestored(word) => cx.take_operators_word(word),
             Input::Voters(voters) => cx.quorum.voters.merge(&voters),
             Input::Vote(node, vote) => cx.take_vote(node, vote),

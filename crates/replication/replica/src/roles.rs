@@ -72,12 +72,6 @@ impl Role {
         if let (Self::Candidate(_) | Self::Active(_), Some(epoch)) = (&self, self.epoch()) {
             cx.notice(Notice::SteppedDown { epoch, reason });
         }
-        // Its own claim is one on an operator's word.
-        if matches!(self, Self::Active(active) if active.may_have_been_replaced(cx))
-            && !matches!(next, Self::Candidate(_))
-        {
-            cx.trusted = false;
-        }
         // A leader may step down because it has seen this copy's claim, before this copy has.
         if !matches!((&self, &next), (Self::Passive(_), Self::Leaderless(_))) {
             cx.coordinator.withdraw();
@@ -114,6 +108,7 @@ impl Role {
                 Outcome::Opened { is_vouched_for } => {
                     let mut active = Active::new(cx, candidate.claim.clone());
                     active.is_vouched_for = is_vouched_for;
+                    active.admit_fenced(&candidate.heard);
                     *self = Self::Active(Box::new(active));
                     self.advance(cx);
                 }

@@ -35,6 +35,8 @@ pub(super) struct Ackers {
     /// The older record that the coordinator has shown, and the proof asked for since.
     rollback: Option<(Assignment, Proof)>,
     pub newcomers: Option<Newcomers>,
+    /// Those that the record may name, since this active was confirmed after they came.
+    pub admitted: BTreeMap<NodeId, InstanceId>,
 }
 
 impl Ackers {
@@ -142,7 +144,6 @@ impl Active {
                 && assignment.names(node, instance)
         });
         self.ackers.rollback = None;
-        self.note_newcomer(cx, &assignment);
         if self.assignment.waives_votes && !assignment.waives_votes {
             self.waiver_ended = Some(self.request_proof());
         }
@@ -153,10 +154,7 @@ impl Active {
     pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
         // A restore may hide that a move did finish, and that the new copies have gone on.
         let is_in_doubt = self.is_in_doubt(cx);
-        self.admit_newcomers(cx);
-        let (newcomers, marks) = (self.ackers.newcomers.as_ref(), &mut self.ackers.marks);
-        let is_admitted = |node: &&NodeId| newcomers.is_none_or(|it| !it.nodes.contains(node));
-        let listed = self.assignment.ackers.iter().filter(is_admitted);
+        let (listed, marks) = (self.assignment.ackers.iter(), &mut self.ackers.marks);
         // The leaving copy's next mark must come after the answer to a swap that finishes a move.
         let is_finishing =
             (cx.coordinator.proposal()).is_some_and(|it| it.copies != self.assignment.copies);
@@ -194,6 +192,9 @@ impl Active {
         }
         if let Some(claim) = self.timeline_for_newcomer(cx) {
             return cx.coordinator.propose(claim);
+        }
+        if self.owes_write_for_newcomers(cx) {
+            return cx.coordinator.propose(self.assignment.successor());
         }
         let Some(mut ackers) = self.wanted_ackers(cx) else {
             return match (self.next_waiver(cx)).or_else(|| self.next_move_step(cx)) {
@@ -236,7 +237,8 @@ impl Active {
         // An acker that merely stays keeps its entry: the instance that follows for it now may be
         // another, and still lack what the listed one acknowledged.
         for (&node, feed) in &self.feeds {
-            if next.ackers.contains(&node) && (feed.keeps_up(cx) || !self.is_published()) {
+            let is_ready = feed.keeps_up(cx) && !self.is_newcomer(cx, node, feed);
+            if next.ackers.contains(&node) && (is_ready || !self.is_published()) {
                 next.enrol(node, feed.follower.0, feed.follower.1);
             }
         }
@@ -313,10 +315,9 @@ impl Active {
                 })
         };
         let is_due = |feed: &Feed| feed.keeps_up(cx) && !feed.is_listed_in(&self.assignment);
-        if let Some((&node, _)) = self
-            .copy_feeds()
-            .find(|(node, feed)| is_due(feed) && !stays_out(node))
-        {
+        if let Some((&node, _)) = self.copy_feeds().find(|(node, feed)| {
+            is_due(feed) && !self.is_newcomer(cx, **node, feed) && !stays_out(node)
+        }) {
             let joining = (!listed.contains(&node)).then_some(node);
             return Some(listed.iter().copied().chain(joining).collect());
         }

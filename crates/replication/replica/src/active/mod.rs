@@ -219,7 +219,7 @@ impl Active {
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
     pub fn hand_over(&mut self, cx: &mut Context, to: NodeId, is_preferred: bool) {
         if (self.copy_feeds()).any(|(&node, feed)| node == to && feed.keeps_up(cx))
-            && !self.may_hide_successor(cx, to)
+            && !self.would_claim_in_vain(cx, to, &self.feeds[&to])
         {
             self.handed_over = Some((to, cx.now));
             cx.send(
@@ -236,6 +236,7 @@ impl Active {
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         self.mark_ackers(cx);
         self.commit(cx);
+        self.review_newcomers(cx);
         self.lag.observe(cx.store.end().position, cx.now);
         self.remedy_divergences(cx);
         self.probe_for_watch(cx);

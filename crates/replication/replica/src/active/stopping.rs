@@ -11,11 +11,9 @@ impl Context {
 }
 
 impl Active {
-    /// One that may have been replaced unawares has no word to give.
+    /// One whose record the coordinator has lost has no word to give.
     pub fn owes_word_of_stop(&self, cx: &Context) -> bool {
-        self.assignment.clean_stop.is_none()
-            && !self.is_in_doubt(cx)
-            && self.ackers.newcomers.is_none()
+        self.assignment.clean_stop.is_none() && !self.is_in_doubt(cx)
     }
 
     pub(super) fn leave_word_of_stop(&self, cx: &mut Context) {

@@ -36,7 +36,7 @@ impl Active {
         let shunned = self.shunned_successor(cx);
         let fit =
             (self.copy_feeds()).filter(|&(&node, feed)| is_fit(feed) && Some(node) != shunned);
-        let fit = fit.filter(|&(&node, _)| !self.may_hide_successor(cx, node));
+        let fit = fit.filter(|&(&node, feed)| !self.would_claim_in_vain(cx, node, feed));
         let last = self.handed_over.map(|(node, _)| node);
         let best = fit.min_by_key(|&(&node, feed)| {
             let is_slow = feed.ack.is_some_and(|ack| ack.disk_wait.is_long());

@@ -13,24 +13,25 @@ use candor_store::sabotage::Sabotage;
 
 use super::{Active, Feed};
 use crate::context::Context;
-use crate::failover::claim_timeline;
+use crate::failover::{Heard, claim_timeline};
 use crate::vouch::Tally;
-use crate::{Assignment, NodeId, Proof, Watched};
+use crate::{Assignment, InstanceId, NodeId, Proof, Watched};
 
 /// The present watch, and the probe that was sent after it had begun, while that is still needed.
 pub(super) type WatchProbe = Option<(u64, Option<Proof>)>;
 
-/// Ackers that may have forgotten a later epoch. They get no mark until the active is confirmed.
+/// Passives that may have forgotten a later epoch. The record names none until the active is confirmed,
+/// so a failover can take each folder that it names for a witness.
 pub(super) struct Newcomers {
-    pub nodes: Vec<NodeId>,
-    /// Of the record that named the last of them.
+    instances: Vec<(NodeId, InstanceId)>,
+    /// Of the first record that can be proposed after the last of them came.
     version: u64,
-    /// Asked for after that.
+    /// Asked for after that one came.
     proof: Proof,
 }
 
 impl Active {
-    pub(super) fn probe_for_watch(&mut self, cx: &Context) {
+    pub(super) fn probe_for_watch(&mut self, cx: &mut Context) {
         if let Some(Watched { watch, .. }) = cx.coordinator.watched
             && self.watch_probe.is_none_or(|it| it.0 != watch)
         {
@@ -43,71 +44,67 @@ impl Active {
         {
             self.watch_probe = Some((watch, None));
         }
+        if let Some((watch, _)) = self.watch_probe.filter(|_| self.has_watched(cx, 0)) {
+            cx.quorum.paired_watch = Some(watch);
+        }
     }
 
-    /// Call it before `next` replaces the record. A passive that has restarted may have lost a promise
-    /// with its disk. Among three nodes nobody else could tell, so only a new folder is held up.
-    pub(super) fn note_newcomer(&mut self, cx: &Context, next: &Assignment) {
-        let may_have_forgotten = |node: &NodeId| {
-            let both = self
-                .assignment
-                .members
-                .get(node)
-                .zip(next.members.get(node));
-            both.is_some_and(|(old, new)| {
-                old.folder != new.folder || (old.instance != new.instance && cx.quorum.is_needed())
-            })
-        };
-        let mut nodes = Vec::from_iter(next.ackers.iter().copied().filter(may_have_forgotten));
-        if self.is_published() && !nodes.is_empty() {
-            let earlier = self
-                .ackers
-                .newcomers
-                .take()
-                .into_iter()
-                .flat_map(|it| it.nodes);
-            nodes = earlier
-                .filter(|it| !nodes.contains(it))
-                .chain(nodes.clone())
-                .collect();
-            self.ackers.newcomers = Some(Newcomers {
-                nodes,
-                version: next.version,
-                proof: self.request_proof(),
-            });
-        }
+    /// A passive that has restarted may have lost a promise with its disk. Among three nodes nobody
+    /// else could tell, so only a folder that the record does not name is held up.
+    pub(super) fn is_newcomer(&self, cx: &Context, node: NodeId, feed: &Feed) -> bool {
+        let (instance, folder) = feed.follower;
+        let is_named = self.assignment.names_folder(node, folder)
+            && (self.assignment.names(node, instance) || !cx.quorum.is_needed());
+        !is_named && self.ackers.admitted.get(&node) != Some(&instance)
+    }
+
+    /// The activation has shown that no epoch was forgotten before these answered.
+    pub fn admit_fenced(&mut self, heard: &Heard) {
+        (self.ackers.admitted).extend(heard.iter().map(|(&node, its)| (node, its.instance)));
     }
 
     /// An acker that counts can confirm this active too, and so can all the copies together.
-    pub(super) fn admit_newcomers(&mut self, cx: &Context) {
-        let Some(Newcomers { version, proof, .. }) = self.ackers.newcomers else {
+    pub(super) fn review_newcomers(&mut self, cx: &Context) {
+        let present = self.copy_feeds().filter(|&(&node, feed)| {
+            feed.ack.is_some_and(|ack| ack.caught_up) && self.is_newcomer(cx, node, feed)
+        });
+        let instances = Vec::from_iter(present.map(|(&node, feed)| (node, feed.follower.0)));
+        let known = self.ackers.newcomers.take();
+        if instances.is_empty() {
             return;
-        };
-        let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
-        if proof.0 <= self.proven
+        }
+        let known = known.filter(|known| instances.iter().all(|it| known.instances.contains(it)));
+        let newcomers = known.unwrap_or_else(|| {
+            let latest = cx.coordinator.proposal().unwrap_or(&self.assignment);
+            Newcomers {
+                instances,
+                version: latest.version.saturating_add(1),
+                proof: self.request_proof(),
+            }
+        });
+        let Proof(probe) = newcomers.proof;
+        let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= probe);
+        if probe <= self.proven
             || self.copy_feeds().all(|(_, feed)| has_echoed(feed))
-            || self.is_confirmed(cx, version)
+            || self.is_confirmed(cx, newcomers.version)
         {
-            self.ackers.newcomers = None;
+            self.ackers.admitted.extend(newcomers.instances);
+        } else {
+            self.ackers.newcomers = Some(newcomers);
         }
     }
 
-    /// Whether that passive may have forgotten a successor of this active, and no acker can rule that out.
-    pub(super) fn may_hide_successor(&self, cx: &Context, node: NodeId) -> bool {
-        let feed = self
-            .feeds
-            .get(&node)
-            .filter(|it| it.follower != Default::default());
-        let is_in_new_folder = (feed.zip(self.assignment.members.get(&node)))
-            .is_some_and(|(feed, member)| feed.follower.1 != member.folder);
-        let is_newcomer = (self.ackers.newcomers.iter()).any(|it| it.nodes.contains(&node));
-        (is_in_new_folder || is_newcomer) && self.is_alone(cx)
+    /// The watch and the votes confirm only a write. None is needed while a well acker may yet answer.
+    pub(super) fn owes_write_for_newcomers(&self, cx: &Context) -> bool {
+        let is_well =
+            |node| cx.up.contains(&node) && !cx.suspects(node) && self.feeds[&node].keeps_up(cx);
+        (self.ackers.newcomers.as_ref()).is_some_and(|it| self.assignment.version < it.version)
+            && !(self.ackers.counted(&self.feeds, cx)).any(|(node, _)| is_well(node))
     }
 
-    /// Whether a failover must not take this copy's word for the latest mail. More nodes would vote on that.
-    pub fn may_have_been_replaced(&self, cx: &Context) -> bool {
-        !cx.quorum.is_needed()
-            && (self.copy_feeds()).any(|(&node, _)| self.may_hide_successor(cx, node))
+    /// Whether that passive's claim would only depose this copy, since the two are no proof of the past.
+    pub(super) fn would_claim_in_vain(&self, cx: &Context, node: NodeId, feed: &Feed) -> bool {
+        !self.assignment.names_folder(node, feed.follower.1) && self.is_alone(cx)
     }
 
     /// The claim with which a newcomer comes to count, on an operator's word.

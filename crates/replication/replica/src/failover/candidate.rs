@@ -185,16 +185,6 @@ impl Candidate {
                 .any(|its| its.disk_works && !its.disk_lags)
     }
 
-    /// An active that answers may have had a successor, whose other copy has since forgotten that
-    /// with its folder. Only the third copy can tell, whichever of the two claims.
-    fn awaits_rival(&self, cx: &Context) -> bool {
-        let is_unheard = |node: &NodeId| cx.up.contains(node) && !self.heard.contains_key(node);
-        self.heard.contains_key(&self.claim.active)
-            && (self.claim.members.values()).any(|it| it.former_folder.is_some())
-            && self.claim.copies.iter().any(is_unheard)
-            && cx.since(self.began) < GRACE
-    }
-
     /// Before its first activation, which hears every copy.
     fn has_heard_three_empty(&self) -> bool {
         self.claim.published_epoch == Epoch(0)
@@ -239,7 +229,7 @@ impl Candidate {
             is_vouched_for,
             ..
         } = match verdict {
-            _ if self.awaits_well_copy(cx) || self.awaits_rival(cx) => return Outcome::Working,
+            _ if self.awaits_well_copy(cx) => return Outcome::Working,
             Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit,
             _ => return Outcome::Working,
         };

@@ -29,8 +29,7 @@ pub struct CleanStop {
 }
 
 /// Whether the copies that answer are known to hold every commit between them. Two must have followed
-/// that active, so an empty disk makes no pair with a copy that has been replaced unawares. Nor does a new
-/// folder that the record does not name: such an active may have filled it.
+/// that active, so an empty disk makes no pair with a copy that has been replaced unawares.
 pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
     let is_valid = |stop: &&CleanStop| !record.doubted && stop.epoch == record.published_epoch;
     let Some(stop) = record.clean_stop.as_deref().filter(is_valid) else {
@@ -44,9 +43,6 @@ pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
             .find(|run| run.epoch == stop.epoch && !is_fork)?;
         Some(run.end)
     };
-    let followers = heard
-        .iter()
-        .filter(|(node, its)| (record.members.get(node)).is_none_or(|it| it.folder == its.folder));
-    let ends = Vec::from_iter(followers.filter_map(|(_, its)| end(its)));
+    let ends = Vec::from_iter(heard.values().filter_map(end));
     ends.len() >= 2 && ends.iter().any(|&end| end >= stop.position)
 }

@@ -78,7 +78,8 @@ pub enum WaitReason {
     LeftOutWentOn,
     #[error(
         "most of the cluster's nodes must save a change of its active, in case the coordinator \
-         goes back to a backup. Start some of these. If they are lost, see `candor coordinator vouch`"
+         goes back to a backup. One with a new disk does not count yet. Start some of these. \
+         If they are lost, see `candor coordinator vouch`"
     )]
     NoQuorum,
     #[error(

@@ -34,6 +34,7 @@ pub struct Watched {
     pub(crate) watch: u64,
     epoch: Epoch,
     version: u64,
+    serving: Option<(NodeId, InstanceId)>,
 }
 
 impl Watched {
@@ -42,6 +43,7 @@ impl Watched {
             watch,
             epoch: record.epoch,
             version: record.version,
+            serving: record.serving().map(|node| (node, record.claimant)),
         }
     }
 
@@ -93,6 +95,9 @@ pub(crate) struct Quorum {
     votes: BTreeMap<NodeId, Ticket>,
     /// A majority has answered since this watch began.
     vouched_watch: Option<u64>,
+    /// Since this watch began, two copies in folders that the record names have been in its epoch.
+    /// Among three nodes, that is the majority.
+    pub paired_watch: Option<u64>,
     /// With the epoch that was published then. It ends with that.
     word: Option<(NotRestored, Epoch)>,
 }
@@ -116,6 +121,19 @@ impl Quorum {
 impl Context {
     fn watch(&self) -> Option<u64> {
         self.coordinator.watched.map(|it| it.watch)
+    }
+
+    /// A change that the watch shows is a sign of life of its writer. The first record may be old.
+    pub fn take_watched(&mut self, shown: Watched) {
+        let last = self.coordinator.watched.replace(shown);
+        let known = self.coordinator.known.as_ref();
+        if last.is_some_and(|it| it.watch == shown.watch && it.version < shown.version)
+            && (shown.serving)
+                .is_some_and(|it| it.0 != self.me && self.has_promised(shown.epoch, it))
+            && known.is_some_and(|it| it.names_folder(self.me, self.folder))
+        {
+            self.quorum.paired_watch = Some(shown.watch);
+        }
     }
 
     /// Puts `record` to the nodes, unless that has been done under this watch.
@@ -193,10 +211,14 @@ impl Context {
         };
         let voters = quorum.voters.enrolled.iter().copied();
         let silent = Vec::from_iter(voters.filter(|node| !has_voted(node)));
+        let proven_watch = match quorum.is_needed() {
+            true => quorum.vouched_watch,
+            false => quorum.paired_watch,
+        };
         Tally {
             votes: quorum.voters.enrolled.len() - silent.len(),
             silent,
-            has_watched: self.watch().is_some() && quorum.vouched_watch == self.watch(),
+            has_watched: self.watch().is_some() && proven_watch == self.watch(),
             is_excused: self.operators_word().is_some(),
             is_waived: false,
             latest: quorum.latest.clone(),

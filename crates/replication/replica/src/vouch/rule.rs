@@ -63,10 +63,18 @@ impl Tally {
     }
 }
 
+/// Whether one of these copies took part in whatever the coordinator may have forgotten. That took two
+/// copies, so two of three will do, but only in folders that the record names: any other may be newer.
+fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
+    let named = (heard.iter()).filter(|&(&node, its)| claim.names_folder(node, its.folder));
+    named.count() >= 2 || claim.copies.iter().all(|node| heard.contains_key(node))
+}
+
 /// The rule of [`judge`], and beyond it:
 ///
 /// | the nodes                                        | the activation                          |
 /// |--------------------------------------------------|-----------------------------------------|
+/// | are three, one silent and one in a new folder    | waits, unless the watch is unbroken     |
 /// | have seen a later record                         | is judged as after a restore            |
 /// | have seen copies or a forcing unknown to these   | waits for those copies                  |
 /// | give no quorum                                   | waits, unless the active knows, or has waived that |
@@ -77,14 +85,21 @@ pub fn judge_with_votes(
     heard: &Heard,
     tally: &Tally,
 ) -> Result<Permit, Waiting> {
-    if !tally.is_needed() {
-        return judge(claim, noted_commit, heard);
-    }
     let wait = |reason, nodes: &[NodeId]| {
         let nodes = nodes.iter().filter(|node| !heard.contains_key(node));
         let nodes = nodes.copied().collect();
         Err(Waiting { reason, nodes })
     };
+    if !tally.is_needed() {
+        let mut permit = judge(claim, noted_commit, heard)?;
+        if !(would_remember_later_mail(claim, heard) || tally.has_watched) {
+            if !tally.is_excused {
+                return wait(WaitReason::NoQuorum, &claim.copies);
+            }
+            (permit.is_vouched_for, permit.wants_third) = (false, true);
+        }
+        return Ok(permit);
+    }
     let (latest, mut own) = (&tally.latest, Seen::of(claim));
     if latest.is_forcing_known_to(claim) {
         own.placement_number += latest.placement_number;
