@@ -266,3 +266,24 @@ fn a_disk_that_was_once_replaced_makes_no_handover_wait_for_a_silent_copy() {
         cluster.resume(silent);
     });
 }
+
+#[test]
+fn after_a_restart_of_the_coordinator_that_failover_takes_an_operators_word() {
+    let (mut cluster, [active, acker, emptied]) = super::forcing::start(0);
+    cluster.set_load(true);
+    drop_acker(&mut cluster, emptied);
+    cluster.replace_folder(emptied);
+    cluster.kill(active);
+    cluster.stop_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.start(emptied);
+    cluster.run_for(5 * SECOND);
+    let waiting = cluster.status(acker).unwrap().waiting.unwrap();
+    assert_eq!(
+        (waiting.reason, waiting.nodes),
+        (candor_replica::WaitReason::NoQuorum, vec![active])
+    );
+    cluster.vouch_for_silent_nodes();
+    assert_delivers_within(&mut cluster, acker, 5 * SECOND);
+    cluster.finish();
+}
