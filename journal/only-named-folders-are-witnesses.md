@@ -37,4 +37,5 @@ That last went by `former_folder`, which stays for good. Beside a paused third c
 **Left.** An old disk, or a folder that keeps its id and loses a copy's files, still passes for a witness. While an older release runs on a node, that node keeps its own rules.
 The model takes an activation for one step, and admitting a folder and naming it for another.
 
-**A wrong turn.** The simulator had shown no watch among three nodes until a folder was replaced. Showing it as an input of its own changed the course of every seed, so it now comes with the patrol's.
+**The simulator** shows the watch among three nodes only once a folder is new or unnamed, or if a script asks. So its random runs wait in some places where real nodes go on.
+Always showing it was tried. An active probes for each watch, which changed the course of every seed, also of those that are kept for the bug that they once met.

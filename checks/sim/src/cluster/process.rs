@@ -194,12 +194,13 @@ impl Cluster {
             Local::Patrol => {
                 let gauge = process.pacer.space();
                 gauge.sample(self.disk(node));
-                self.watch_among_three(node);
                 self.patrol(node);
                 self.review_alarm_for_room(node);
                 if self.swarm.moves_copies {
                     self.enrol(node);
                     self.follow_record(node);
+                } else {
+                    self.watch_among_three(node);
                 }
                 let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent)
                     && !self.process(node).has_no_copy;

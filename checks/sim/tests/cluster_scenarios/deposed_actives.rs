@@ -152,6 +152,14 @@ fn an_active_with_one_acker_waits_if_it_is_deposed_during_a_swap() {
     scenario(script);
 }
 
+fn watched_scenario(script: Event) {
+    scenario(|cluster, nodes| {
+        cluster.show_watches();
+        cluster.run_for(SECOND);
+        script(cluster, nodes);
+    });
+}
+
 /// Starts the new folder, and the holder only once the other two have shown that they wait.
 fn assert_waits_for_holder(cluster: &mut Cluster, [stale, holder, emptied]: [NodeId; 3]) {
     cluster.start(emptied);
@@ -178,6 +186,7 @@ fn it_waits_if_the_backup_is_from_before_a_passive_first_became_an_acker() {
     for seed in 0..SEEDS {
         let mut cluster = Cluster::unsettled(seed);
         // So the watches are open before the first record is published.
+        cluster.show_watches();
         cluster.isolate(NODES[0]);
         cluster.run_for(SECOND);
         cluster.heal_network();
@@ -202,7 +211,7 @@ fn it_waits_if_the_backup_is_from_before_a_passive_first_became_an_acker() {
 
 #[test]
 fn it_waits_if_the_backup_has_the_successors_claim() {
-    scenario(|cluster, nodes @ [old, holder, _]| {
+    watched_scenario(|cluster, nodes @ [old, holder, _]| {
         cut_off(cluster, old);
         assert!(cluster.run_until(8 * SECOND, |it| it.assignment().serving().is_none()));
         cluster.back_up_coordinator();
@@ -214,7 +223,7 @@ fn it_waits_if_the_backup_has_the_successors_claim() {
 
 #[test]
 fn it_waits_after_a_restart_with_the_emptied_passive_as_its_only_acker() {
-    scenario(|cluster, nodes @ [old, holder, _]| {
+    watched_scenario(|cluster, nodes @ [old, holder, _]| {
         drop_acker(cluster, holder);
         cluster.back_up_coordinator();
         cluster.kill(old);
@@ -228,7 +237,7 @@ fn it_waits_after_a_restart_with_the_emptied_passive_as_its_only_acker() {
 
 #[test]
 fn an_acker_that_was_dropped_unawares_waits_too() {
-    scenario(|cluster, [holder, stale, emptied]| {
+    watched_scenario(|cluster, [holder, stale, emptied]| {
         drop_acker(cluster, emptied);
         cluster.back_up_coordinator();
         cut_off(cluster, stale);
@@ -241,7 +250,7 @@ fn an_acker_that_was_dropped_unawares_waits_too() {
 
 #[test]
 fn an_acker_whose_watch_is_unbroken_fails_over_with_a_new_folder() {
-    scenario(|cluster, [active, acker, emptied]| {
+    watched_scenario(|cluster, [active, acker, emptied]| {
         drop_acker(cluster, emptied);
         cluster.replace_folder(emptied);
         cluster.kill(active);
@@ -252,7 +261,7 @@ fn an_acker_whose_watch_is_unbroken_fails_over_with_a_new_folder() {
 
 #[test]
 fn a_disk_that_was_once_replaced_makes_no_handover_wait_for_a_silent_copy() {
-    scenario(|cluster, [_, heir, silent]| {
+    watched_scenario(|cluster, [_, heir, silent]| {
         drop_acker(cluster, heir);
         cluster.replace_folder(heir);
         cluster.start(heir);
@@ -270,6 +279,7 @@ fn a_disk_that_was_once_replaced_makes_no_handover_wait_for_a_silent_copy() {
 #[test]
 fn after_a_restart_of_the_coordinator_that_failover_takes_an_operators_word() {
     let (mut cluster, [active, acker, emptied]) = super::forcing::start(0);
+    cluster.show_watches();
     cluster.set_load(true);
     drop_acker(&mut cluster, emptied);
     cluster.replace_folder(emptied);
