@@ -39,3 +39,4 @@ The model takes an activation for one step, and admitting a folder and naming it
 
 **The simulator** shows the watch among three nodes only once a folder is new or unnamed, or if a script asks. So its random runs wait in some places where real nodes go on.
 Always showing it was tried. An active probes for each watch, which changed the course of every seed, also of those that are kept for the bug that they once met.
+Seed 29 then met a flaw of its own: it threw a second folder away before the record had named the first new one, and expected mail to flow. Two new folders wait by design, so a disk now stays harmed until it is named.

@@ -150,6 +150,7 @@ impl Cluster {
             let delay = self.coordinator_delay();
             return self.after(delay, Event::Coordinator(Some((run, number)), request));
         }
+        self.story(format_args!("a request of {} will time out", run.node));
         self.after(TIMEOUT, Event::Local(run, Local::Coordinator(number, None)));
         if !is_cut_off && self.random.random() {
             let delay = TIMEOUT + millis(&mut self.random, 1, 8_000);
