@@ -5,7 +5,7 @@
 //! | an answer | done |
 //! | `NotActive`, or no answer | pause, then try the next way |
 //! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
-//! | `Overtaken` | send again at once with the new position, to show that the client still waits |
+//! | `Overtaken` | send again at once with the new position, to show that the client still waits. Not yet again if the deadline is near |
 //! | `Advancing` | send again at once, with a new deadline |
 //! | `Behind` | the same, but for four minutes at most |
 //! | `Repairing` | send again at once, as a retry |
@@ -32,6 +32,10 @@ pub(crate) const MAX_WAIT_BEHIND: Duration = Duration::from_secs(240);
 /// With less time than this, a change that the active has given up is not sent again. That would
 /// most likely turn a certain "no" into doubt.
 const LEAST_TIME_TO_BEGIN: Duration = Duration::from_secs(2);
+/// The same for a change that keeps being overtaken. It may wait 2 s for its next answer.
+const LEAST_TIME_TO_CONFIRM_AGAIN: Duration = Duration::from_secs(3);
+/// So many come of a failover alone.
+const USUAL_CONFIRMATIONS: u32 = 2;
 pub(crate) const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(4);
 /// Once a call pauses this long, it tries suspects too.
 const SHUN_SUSPECTS_BELOW_PAUSE: Duration = Duration::from_millis(64);
@@ -84,6 +88,7 @@ pub struct PendingCall {
     is_visible: bool,
     /// An earlier sending was run, or has had no answer.
     may_have_run: bool,
+    confirmations: u32,
     way: Way,
     /// The route's active at the latest sending.
     believed: NodeId,
@@ -145,6 +150,7 @@ impl Route {
             is_retry: false,
             is_visible: matches!(&request.operation, Operation::Change(it) if !it.is_about_upload()),
             may_have_run: false,
+            confirmations: 0,
             way: Way::direct(self.active()),
             believed: self.active(),
             pause: FIRST_RETRY_PAUSE,
@@ -256,6 +262,13 @@ impl Route {
             Err(Refusal::Overtaken(..)) if now >= call.deadline => call.fail(Refusal::Unavailable),
             Err(Refusal::Overtaken(point, hold)) => {
                 self.note_commit(point);
+                call.confirmations += 1;
+                if call.confirmations > USUAL_CONFIRMATIONS
+                    && !call.may_have_run
+                    && now + LEAST_TIME_TO_CONFIRM_AGAIN > call.deadline
+                {
+                    return call.fail(Refusal::Unavailable);
+                }
                 self.send(call, Some(hold))
             }
             result => {

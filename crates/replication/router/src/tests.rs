@@ -214,6 +214,17 @@ fn a_retry_that_a_receipt_calls_busy_is_not_in_doubt() {
 }
 
 #[test]
+fn a_change_that_others_overtake_again_and_again_is_refused_before_it_is_in_doubt() {
+    let mut sender = Sender::new();
+    let overtaken = || Refusal::Overtaken(Default::default(), Default::default());
+    for _ in 0..6 {
+        sent_to(1, sender.refuse(overtaken()));
+        sender.now += Duration::from_millis(1300);
+    }
+    assert_eq!(sender.refuse(overtaken()), TRY_AGAIN);
+}
+
+#[test]
 fn a_call_waits_behind_a_long_change_for_minutes_and_is_then_refused_outright() {
     let mut sender = Sender::new();
     while sender.now < MAX_WAIT_BEHIND {
