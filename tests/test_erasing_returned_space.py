@@ -7,7 +7,7 @@ from harness import block, small_disks
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.system import wait_until
-from test_returned_space import start_led_from_memory
+from test_returned_space import start_led_from_memory, under_one_active
 
 BLOCK_BYTES = 4096
 NOISE = bytes.maketrans(b"\0\r\n.", b"0rnd")
@@ -51,4 +51,5 @@ class OnTheDevice(ClusterCase):
             cluster.checkpoint()
             return len(held - blocks_of(pages)) > 2048 and not count_mail(image, held)
 
-        wait_until(is_erased, lambda: f"holes, and zeros in {count_mail(image, held)} more blocks", 90, pause=0.5)
+        with under_one_active(cluster):
+            wait_until(is_erased, lambda: f"holes, and zeros in {count_mail(image, held)} more blocks", 90, pause=0.5)

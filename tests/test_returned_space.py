@@ -1,5 +1,8 @@
 """With `return_space`, the room of deleted mail goes back to the file system."""
 
+import contextlib
+import signal
+
 from harness import mail, small_disks
 from harness.case import ClusterCase
 from harness.cluster import Cluster, address, candor
@@ -24,6 +27,16 @@ def start_led_from_memory(case, cluster):
     cluster.start()
     cluster.wait_healthy()
     case.assertEqual(cluster.active_on(cluster.node(1)), {0})
+
+
+@contextlib.contextmanager
+def under_one_active(cluster):
+    """A busy processor would move it too. No copy can take over while the coordinator, in `candor dev`, is paused."""
+    cluster.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.process.send_signal(signal.SIGCONT)
 
 
 class Space(ClusterCase):
@@ -56,7 +69,8 @@ class Space(ClusterCase):
             pages = page_file(node).read_bytes()
             return len(pages) - pages.count(0) < MIB
 
-        wait_until(is_erased, "the mail to be erased", 120, pause=1)
+        with under_one_active(self.cluster):
+            wait_until(is_erased, "the mail to be erased", 120, pause=1)
         self.assertGreaterEqual(held_mib(node), page_file(node).stat().st_size / MIB)
         self.assertEqual(page_file(node).read_bytes().count(b"this page is a hole"), 0)
 
@@ -72,7 +86,8 @@ class Space(ClusterCase):
         full_mib, length = max(map(held_mib, nodes)), page_file(seeded).stat().st_size
 
         self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
-        self.await_held(nodes, full_mib - 24)
+        with under_one_active(self.cluster):
+            self.await_held(nodes, full_mib - 24)
 
         self.cluster.wait_healthy()
         self.cluster.switch_over(0, restarted)

@@ -21,3 +21,15 @@ The first guess, that packing read the pages, was wrong: their mailbox has 7 mes
 - `write_cold_mail` wraps the log, so the read-back is over before the damage is done. That is stricter: before, the read-back would have repaired the pages for a scrubber that did nothing.
 - Tests that rebuild from the log cannot wrap it. `lose_on` now empties the caches first, and spoils all copies at once, so that a read-back finds no source that the test meant to take away.
 - The runner's last lines have the assertion of each failed job. It used to print the last 40 lines, which here were a piece of a diff.
+
+## Looking for more of the kind
+
+A throwaway build made the background work come at other moments.
+
+| forced | test runs | found |
+|---|--:|---|
+| Packing only in bursts, seconds apart; also just before or after a test's checkpoint | 107 | Nothing |
+| Every 11 s the nodes suspect one of them, in turn | 116 | One test read from a copy that was no longer the damaged one. Two waited for an erasure that a new active had put off |
+
+The first now reads through `read_copy`. The others pause the coordinator while they wait, so that no active can move. A new active still puts an erasure off.
+A first try with a suspicion every 6 s showed little: a vote lasts 10 s, so the voters agreed only once.
