@@ -178,6 +178,7 @@ impl Vouching {
             votes: party.votes.len(),
             silent: silent.map(node).collect(),
             has_watched: is_proven && has_shown,
+            has_watched_pair: party.watch == 0 && has_shown,
             is_excused: false,
             is_waived: self.is_waived && !self.has(Mutation::WaiverIsBroken),
             latest: party.latest.clone(),

@@ -43,6 +43,7 @@ mod unraised_forcings;
 mod upgrades;
 mod verdicts;
 mod vouching;
+mod waivers;
 mod witnesses;
 
 use std::panic;

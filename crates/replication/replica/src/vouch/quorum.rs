@@ -219,6 +219,7 @@ impl Context {
             votes: quorum.voters.enrolled.len() - silent.len(),
             silent,
             has_watched: self.watch().is_some() && proven_watch == self.watch(),
+            has_watched_pair: self.watch().is_some() && quorum.paired_watch == self.watch(),
             is_excused: self.operators_word().is_some(),
             is_waived: false,
             latest: quorum.latest.clone(),
@@ -229,7 +230,9 @@ impl Context {
     pub fn tally_for_claim(&self, claim: &Assignment) -> Tally {
         let mut tally = self.tally(claim.version);
         let watched = self.coordinator.watched;
-        tally.has_watched &= watched.is_some_and(|it| it.has_shown(claim.epoch, claim.version));
+        let has_shown = watched.is_some_and(|it| it.has_shown(claim.epoch, claim.version));
+        tally.has_watched &= has_shown;
+        tally.has_watched_pair &= has_shown;
         tally
     }
 

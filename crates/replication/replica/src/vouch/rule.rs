@@ -20,6 +20,8 @@ pub struct Tally {
     pub silent: Vec<NodeId>,
     /// The coordinator has not gone back since a majority, or an acker, showed that it was current.
     pub has_watched: bool,
+    /// Nor since two copies were in its epoch, in folders that the record names.
+    pub has_watched_pair: bool,
     /// An operator answers for the silent nodes.
     pub is_excused: bool,
     /// The asker is an active that may have been replaced without a vote.
@@ -75,6 +77,7 @@ fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
 /// | the nodes                                        | the activation                          |
 /// |--------------------------------------------------|-----------------------------------------|
 /// | are three, one silent and one in a new folder    | waits, unless the watch is unbroken     |
+/// | were waived, and the copies are as above         | the same                                |
 /// | have seen a later record                         | is judged as after a restore            |
 /// | have seen copies or a forcing unknown to these   | waits for those copies                  |
 /// | give no quorum                                   | waits, unless the active knows, or has waived that |
@@ -90,15 +93,17 @@ pub fn judge_with_votes(
         let nodes = nodes.copied().collect();
         Err(Waiting { reason, nodes })
     };
-    if !tally.is_needed() {
-        let mut permit = judge(claim, noted_commit, heard)?;
-        if !(would_remember_later_mail(claim, heard) || tally.has_watched) {
+    let without_votes = |mut permit: Permit, has_watched: bool| {
+        if !(would_remember_later_mail(claim, heard) || has_watched) {
             if !tally.is_excused {
                 return wait(WaitReason::NoQuorum, &claim.copies);
             }
             (permit.is_vouched_for, permit.wants_third) = (false, true);
         }
-        return Ok(permit);
+        Ok(permit)
+    };
+    if !tally.is_needed() {
+        return without_votes(judge(claim, noted_commit, heard)?, tally.has_watched);
     }
     let (latest, mut own) = (&tally.latest, Seen::of(claim));
     if latest.is_forcing_known_to(claim) {
@@ -136,5 +141,9 @@ pub fn judge_with_votes(
             (false, false) => return wait(WaitReason::NoQuorum, &tally.silent),
         }
     }
-    Ok(permit)
+    // No other node need have heard of a failover under the waiver.
+    match claim.waives_votes {
+        true => without_votes(permit, tally.has_watched_pair),
+        false => Ok(permit),
+    }
 }

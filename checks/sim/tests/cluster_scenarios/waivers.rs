@@ -1,0 +1,70 @@
+//! A failover under a waiver reaches no other node, so their votes cannot show that it never happened.
+
+use super::moves::{NEW, OTHER_NEW, moving};
+use super::*;
+
+type Event = fn(&mut Cluster, NodeId);
+
+/// The coordinator forgets such a failover unseen, and so does one passive, with its folder.
+fn keeps_the_later_mail(before_backup: Event, beside_new_folder: Event) {
+    moving(|cluster, [old, holder, emptied]| {
+        for node in [NEW, OTHER_NEW] {
+            cluster.kill(node);
+        }
+        assert!(cluster.run_until(SECOND, |it| it.assignment().waives_votes));
+        cluster.run_for(SECOND);
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        before_backup(cluster, old);
+        cluster.back_up_coordinator();
+        assert_delivers_within(cluster, holder, 4 * SECOND);
+        cluster.kill(holder);
+        cluster.replace_folder(emptied);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        for node in [NEW, OTHER_NEW, emptied] {
+            cluster.start(node);
+        }
+        cluster.run_for(5 * SECOND);
+        beside_new_folder(cluster, old);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}
+
+#[test]
+fn a_clean_stop_does_not_let_the_deposed_active_go_on_with_a_new_folder() {
+    let restart: Event = |cluster, old| {
+        cluster.terminate(old);
+        cluster.start(old);
+    };
+    keeps_the_later_mail(|_, _| {}, restart);
+}
+
+#[test]
+fn nor_does_a_backup_that_has_the_successors_claim() {
+    let await_claim: Event = |cluster, _| {
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().serving().is_none()));
+    };
+    keeps_the_later_mail(await_claim, |_, _| {});
+}
+
+#[test]
+fn an_acker_whose_watch_is_unbroken_fails_over_with_a_new_folder() {
+    moving(|cluster, [active, acker, emptied]| {
+        cluster.replace_folder(emptied);
+        for node in [NEW, OTHER_NEW] {
+            cluster.kill(node);
+        }
+        let is_ready =
+            |it: &Cluster| it.assignment().waives_votes && it.assignment().ackers == [acker];
+        assert!(cluster.run_until(8 * SECOND, is_ready));
+        cluster.run_for(SECOND);
+        cluster.kill(active);
+        cluster.start(emptied);
+        assert_delivers_within(cluster, acker, 4 * SECOND);
+    });
+}
