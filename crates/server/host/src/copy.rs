@@ -3,14 +3,16 @@
 //! A copy has no thread of its own. Whoever has something for it, be it a session, a link or the
 //! disk, takes the lock, hands that in, and starts whatever comes out. Nothing under the lock waits.
 
+mod askers;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Call, Clock, Database, Output, Ticket};
-use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Witness};
+use candor_mail::{Clock, Database, Output, Ticket};
+use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Watched, Witness};
 use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,7 +21,7 @@ use tokio::sync::Notify;
 use crate::disk::Backlog;
 use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
-use crate::push::{Interest, Interests, Recipient, Word};
+use crate::push::{Interests, Recipient, Word};
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
 
@@ -47,6 +49,8 @@ struct State {
     /// Counts openings, so that a late result never reaches the wrong one.
     generation: u64,
     peers_up: BTreeSet<NodeId>,
+    /// For the next opening, since the watch shows a record again only when it changes.
+    last_watched: Option<Watched>,
 }
 
 struct Open {
@@ -93,6 +97,7 @@ impl HostedCopy {
             open: Err("it is being opened".into()),
             generation: 0,
             peers_up: BTreeSet::new(),
+            last_watched: None,
         };
         Arc::new(Self {
             id,
@@ -109,6 +114,9 @@ impl HostedCopy {
         let mut state = self.state.lock();
         for &node in &state.peers_up {
             database.handle(host.now(), Input::PeerUp(node));
+        }
+        if let Some(watched) = state.last_watched {
+            database.handle(host.now(), Input::Watched(watched));
         }
         state.generation += 1;
         state.open = Ok(Open {
@@ -378,6 +386,7 @@ impl State {
         match &work {
             Work::Input(Input::PeerUp(node)) => drop(self.peers_up.insert(*node)),
             Work::Input(Input::PeerDown(node)) => drop(self.peers_up.remove(node)),
+            Work::Input(Input::Watched(watched)) => self.last_watched = Some(*watched),
             _ => {}
         }
         match (work, &mut self.open) {
@@ -404,43 +413,5 @@ impl State {
             (Work::Question(_, asker), _) => outgoing.responses.push((asker, Response::Nothing)),
             (Work::Input(_) | Work::Result(..) | Work::Answer(..), Err(_)) => {}
         }
-    }
-}
-
-impl Open {
-    fn ticket_for(&mut self, asker: Asker) -> u64 {
-        self.next_ticket += 1;
-        self.askers.insert(self.next_ticket, asker);
-        self.next_ticket
-    }
-
-    /// Notes the interest before the read, so that no commit can fall between the two.
-    fn ticket_for_call(
-        &mut self,
-        database: DatabaseId,
-        call: &Call,
-        interest: Option<Interest>,
-        asker: Asker,
-        outgoing: &mut Outgoing,
-    ) -> Ticket {
-        if let Some(interest) = interest.filter(|_| self.database.replica().serving().is_some()) {
-            let (node, account) = (call.id.origin, call.request.account.key());
-            let recipient = match asker {
-                Asker::Here(_) => Recipient::direct(node),
-                Asker::Peer(hop, _) => Recipient { node, hop },
-            };
-            let forgotten = self.interests.add(account, recipient, interest).into_iter();
-            (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
-        }
-        Ticket(self.ticket_for(asker))
-    }
-
-    fn epoch_word(&self, database: DatabaseId) -> Word {
-        let replica = self.database.replica();
-        Word::Epoch(
-            database,
-            replica.store().applied().last.epoch,
-            replica.leader(),
-        )
     }
 }
