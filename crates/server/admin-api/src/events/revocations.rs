@@ -22,6 +22,9 @@ impl Events {
     pub(crate) async fn spread_revocations(&self) -> bool {
         let tokens = self.overseer.membership().named_tokens.into_iter();
         let hashes = Vec::from_iter(tokens.filter(|it| it.1.is_none()).map(|it| it.0));
+        if hashes.is_empty() {
+            return true;
+        }
         // A slow node is waited for only if it is needed.
         for within in [QUICK_ANSWER_TIMEOUT, SAVE_TIMEOUT] {
             let question = Question::SaveRevocations(hashes.clone());
