@@ -18,6 +18,7 @@ CORES_PER_TEST_THREAD = 4
 # Every run draws the same cases for the property tests. A plain `cargo test` draws new ones.
 PROPERTY_SEED = os.environ.get("PROPTEST_RNG_SEED", "1")
 SIGNS_OF_SABOTAGED_BUILD = ("SABOTAGED", "target/sabotaged")
+SIGNS_OF_OLDER_BUILD = ("target/previous-level", "from test_upgrades import", "start_older")
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
 PREVIOUS_LEVEL = "build-previous-level"
@@ -78,7 +79,7 @@ class Plan:
         needs = [RELEASE] if self.is_quick else [RELEASE, S3_SERVER]
         if any(sign in source for sign in SIGNS_OF_SABOTAGED_BUILD):
             needs.append(SABOTAGED)
-        if "target/previous-level" in source:
+        if any(sign in source for sign in SIGNS_OF_OLDER_BUILD):
             needs.append(PREVIOUS_LEVEL)
         return Job(
             name,
