@@ -195,6 +195,11 @@ class Renames(NamesCase):
         with contextlib.closing(self.cluster.living().imap(user)) as session:
             return session.status("INBOX", "MESSAGES UIDNEXT UIDVALIDITY HIGHESTMODSEQ")
 
+    def shown(self, user):
+        """A node says only where the account belongs, if its database is slow to answer."""
+        admin = self.cluster.living().admin
+        return wait_until(lambda: (it := admin("GET", f"/v1/users/{user}"))["available"] and it, "the account")
+
     def test_everything_follows_the_new_name(self):
         node, port = self.start(databases=3, users=2).nodes[0], f"127.0.0.1:{claim_ports()}"
         events.restart(node, f'[auth.sasl]\nlisten = "{port}"')
@@ -226,7 +231,7 @@ class Renames(NamesCase):
         self.assertEqual((self.aliases(), self.send(INFO)), ([f"{SALES}\t{NEW}"], [550]))
         self.succeed("user quota", NEW, "1MB")
         self.assertRegex(self.succeed("user list", "--domain", "renamed.test", "--long"), rf"^{NEW}\t3\t\d+\t1000000\t")
-        self.assertEqual(self.succeed("user show", ANN), self.succeed("user show", NEW))
+        self.assertEqual(self.shown(ANN), self.shown(NEW))
         self.succeed("user app-password add", NEW, "phone")
         self.assertIn("phone", self.succeed("user app-password list", NEW))
         self.succeed("user export", NEW, self.folder / "maildir")

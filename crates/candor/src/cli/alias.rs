@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use candor_admin_api::names::aliases::{
     AliasTarget, ImportedAliases, MAX_IMPORTED, NewAlias, NewAliases,
 };
+use candor_admin_api::names::check_plain;
 use candor_admin_api::names::listing::{AliasPage, AliasQuery, ListedAlias};
 use candor_mail::Address;
 use candor_process::{complain, say};
@@ -98,7 +99,9 @@ fn parse_line(line: &str) -> anyhow::Result<Option<(Address, Address)>> {
         }
         // To Postfix, a line that begins with a space goes on from the one before.
         [alias, account] if !line.contains(',') && line.starts_with(alias) => {
-            Ok(Some((alias.parse()?, account.parse()?)))
+            let alias = alias.parse()?;
+            check_plain(&alias)?;
+            Ok(Some((alias, account.parse()?)))
         }
         _ => bail!("expected an alias at the start of the line, and then one account"),
     }

@@ -15,6 +15,9 @@ const DETAILS: [&str; 9] = [
     "reason", "action", "saved", "sieve", "folder", "uids", "to", "to_uids", "sender",
 ];
 
+const UNRESOLVED: &str = "a database does not answer. If the account has been renamed, \
+    ask for its first address, or try again later";
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Only events of this kind
@@ -58,6 +61,7 @@ impl Options {
         let page: EventPage = client.read(&path, &query).await?;
         match page.events.last() {
             _ if json => say(serde_json::to_string_pretty(&page)?),
+            None if page.name_unresolved => anyhow::bail!("found no events, but {UNRESOLVED}"),
             None => say("No events."),
             Some(oldest) => {
                 let header = ["TIME (UTC)", "NODE", "EVENT", "BY", "DETAILS"];
@@ -75,6 +79,9 @@ impl Options {
             complain(format_args!(
                 "warning: {nodes} did not answer, so the events there are missing"
             ));
+        }
+        if page.name_unresolved {
+            complain(format_args!("warning: {UNRESOLVED}"));
         }
         if page.dropped + page.garbled > 0 {
             complain(format_args!(

@@ -16,11 +16,12 @@ export function account(user) {
 }
 
 /** @param {import("./api.js").AccountHistory} found */
-export function history({ events, more, unanswered, dropped }) {
+export function history({ events, more, unanswered, name_unresolved, dropped }) {
   const heads = ["Time (UTC)", "Event", "Outcome", "Node", "Client", "Details"];
   return [
     element("h2", "", "History"),
     missing(unanswered),
+    name_unresolved && warning("A database does not answer. A renamed account's events are under its first address."),
     dropped > 0 && warning(`The nodes could not record ${number(dropped)} events, of any account.`),
     events.length > 0 ? table(heads, events.map(row)) : aside("No events are on record."),
     more && aside("These are the newest. Narrow the search, or use `candor user history`."),

@@ -34,7 +34,8 @@
  *   suspended: ?boolean, quota_bytes: ?number}} User
  * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
  *   & Record<string, unknown>} AccountEvent
- * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], dropped: number}} AccountHistory
+ * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,
+ *   dropped: number}} AccountHistory
  */
 
 const TOKEN_KEY = "candor-token";

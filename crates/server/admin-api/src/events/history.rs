@@ -37,6 +37,9 @@ pub struct EventPage {
     pub more: bool,
     /// The nodes whose events are missing here.
     pub unanswered: Vec<NodeId>,
+    /// The address could not be looked up. If it is an account's new name, its events are missing here.
+    #[serde(default)]
+    pub name_unresolved: bool,
     /// As in [`Extract`].
     pub garbled: u64,
     pub dropped: u64,
@@ -57,7 +60,9 @@ pub(crate) async fn of_account(
     let name = address.parse()?;
     // The history must also be there while the account's database is not.
     let address = tokio::time::timeout(NAME_LOOKUP_TIMEOUT, admin.first_address(&name)).await;
-    let search = query.checked(Some(address.ok().and_then(Result::ok).unwrap_or(name)))?;
+    let address = address.ok().and_then(Result::ok);
+    let name_unresolved = address.is_none();
+    let search = query.checked(Some(address.unwrap_or(name)))?;
     let deletions = Search {
         account: search.account.clone(),
         event: Some("admin".into()),
@@ -76,6 +81,7 @@ pub(crate) async fn of_account(
                 || EventTimes::deserialize(it).is_ok_and(|it| !it.began_by(deleted))
         });
     }
+    page.name_unresolved = name_unresolved;
     Ok(Json(page))
 }
 

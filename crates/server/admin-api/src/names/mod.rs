@@ -33,12 +33,14 @@ pub enum NameError {
     IsAlias { alias: Address, account: Address },
     #[error("{0} is among the master_users, which cannot be renamed")]
     IsMaster(Address),
+    #[error("{0} is not one plain address: leave out any pattern, quotes or punctuation around it")]
+    NotPlain(Address),
 }
 
 impl NameError {
     pub(crate) fn status(&self) -> StatusCode {
         match self {
-            Self::UpgradeUnfinished => StatusCode::BAD_REQUEST,
+            Self::UpgradeUnfinished | Self::NotPlain(_) => StatusCode::BAD_REQUEST,
             Self::NoAccount(_) | Self::NoAlias(_) | Self::OnlyAlias { .. } => StatusCode::NOT_FOUND,
             _ => StatusCode::CONFLICT,
         }
@@ -56,6 +58,16 @@ impl NameError {
             Self::IsAlias { alias, account }
         }
     }
+}
+
+/// [`Address`] also takes `/^a@x$/`, `*@x` and `a@x:`. As aliases they would get none of the mail that was meant.
+pub fn check_plain(address: &Address) -> Result<(), NameError> {
+    let (local, domain) = address.as_str().split_once('@').unwrap_or_default();
+    let fits_label = |it: char| !it.is_ascii_punctuation() || matches!(it, '-' | '_');
+    let is_label = |it: &str| !it.is_empty() && it.chars().all(fits_label);
+    (local != "*" && !local.contains(['"', '\\']) && domain.split('.').all(is_label))
+        .then_some(())
+        .ok_or_else(|| NameError::NotPlain(address.clone()))
 }
 
 /// It holds only for that very account, as it was read.
@@ -155,6 +167,7 @@ impl Admin {
             }
             Meaning::Orphan { alias, .. } => (Some(alias), true),
         };
+        check_plain(address)?;
         if !account.profile.naming.has_aliases {
             self.edit_naming(operator, account, NameEdit::ExpectAliases)
                 .await?;

@@ -106,7 +106,11 @@ pub(crate) async fn run(
     admin.node(order.copy.node.0)?;
     let _turn = ONE_AT_A_TIME.lock().await;
     let mut copy = OpenCopy::new(admin.host(), database, &order.copy).await?;
-    let addresses = match &order.user {
+    let user = match &order.user {
+        Some(name) => Some(copy.first_address(&admin, name).await?),
+        None => None,
+    };
+    let addresses = match &user {
         // In a cluster that has grown, it may have moved since.
         Some(user)
             if admin.host().layout().added.count() == 0
@@ -319,6 +323,21 @@ impl OpenCopy {
             };
             return Err(ApiError::Archive(problem));
         }
+    }
+
+    /// Where the mail of that name lies. The copy is asked first, since a rename may have been undone.
+    async fn first_address(&mut self, admin: &Admin, name: &Address) -> Result<Address, ApiError> {
+        Ok(
+            match Reader::SetAside(self, name).ask(Query::Profile(None)).await {
+                Ok(Answer::Alias(alias)) => alias.account,
+                Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
+                    let meaning = admin.meaning(name).await?;
+                    meaning.alias().map_or(name, |it| &it.account).clone()
+                }
+                // The account's report tells of any damage.
+                _ => name.clone(),
+            },
+        )
     }
 
     async fn accounts(&mut self, after: Option<Address>) -> Result<Vec<Address>, ApiError> {
