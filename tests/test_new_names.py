@@ -46,14 +46,17 @@ class NewNames(NamesCase):
         self.succeed("alias import", self.write("virtual", [f"{it} {ANN}" for it in plain]))
         self.assertEqual(self.aliases(), [f"{it}\t{ANN}" for it in plain])
 
-    @unittest.expectedFailure
     def test_a_restore_by_the_first_address_gives_the_new_name_back(self):
-        self.start(databases=1, users=1).wait_healthy()
+        self.start(databases=1, users=2).wait_healthy()
         self.succeed("user rename", ANN, NEW)
         then = moment()
         self.succeed("user delete", NEW)
-        self.succeed("user restore", ANN, "--at", then)
+        self.assertIn(f"its name is {NEW}", self.succeed("user restore", ANN, "--at", then))
         self.assertEqual((self.logs_in(ANN), self.logs_in(NEW)), (False, True))
+        self.succeed("user delete", NEW)
+        self.succeed("alias add", NEW, BOB)
+        self.assertNotIn(NEW, self.succeed("user restore", ANN, "--at", then))
+        self.assertEqual([self.logs_in(it) for it in (ANN, BOB, NEW)], [True, True, False])
 
     @unittest.expectedFailure
     def test_a_filing_that_falls_back_to_inbox_is_no_second_copy_there(self):

@@ -189,6 +189,9 @@ pub async fn user(
             "made the account {address} again, with the passwords and any suspension that it had last"
         ));
     }
+    if let Some(name) = &done.name {
+        say(format_args!("its name is {name}"));
+    }
     for folder in &done.folders_created {
         say(format_args!("made the folder {folder:?} again"));
     }

@@ -236,9 +236,14 @@ pub(super) async fn restore(
             Err(refusal) => return Err(refusal.into()),
         }
     }
-    let restored = user_restore::run(State(admin.clone()), Path(address.to_string()), body).await?;
-    if address != name && role >= Role::Admin {
-        admin.give_name_back(&operator, &name).await?;
+    let mut restored =
+        user_restore::run(State(admin.clone()), Path(address.to_string()), body).await?;
+    // The name that was given, or else the one that it had at that time.
+    let wanted = (address != name).then_some(name).or(restored.name.take());
+    if let Some(name) = wanted.filter(|_| role >= Role::Admin)
+        && admin.give_name_back(&operator, &address, &name).await?
+    {
+        restored.name = Some(name);
     }
     Ok(restored)
 }

@@ -110,20 +110,22 @@ impl Admin {
         Ok(alias.account)
     }
 
-    /// After a restore under that name. An account that it has made again has only its first address.
+    /// An account that a restore has made again has only its first address. False if that stays so.
     pub(crate) async fn give_name_back(
         &self,
         operator: &Operator,
+        first_address: &Address,
         name: &Address,
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
         match self.meaning(name).await? {
             Meaning::Alias(alias, account)
-                if account.profile.naming.name.is_none()
+                if account.first_address == *first_address
+                    && account.profile.naming.name.is_none()
                     && account.profile.incarnation.account_id() != alias.id =>
             {
-                self.rename(operator, &account, name).await
+                self.rename(operator, &account, name).await.map(|()| true)
             }
-            _ => Ok(()),
+            _ => Ok(false),
         }
     }
 }

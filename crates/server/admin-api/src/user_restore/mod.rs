@@ -49,6 +49,9 @@ pub struct RestoreUser {
 #[derive(Default, Serialize, Deserialize)]
 pub struct UserRestored {
     pub account_created: bool,
+    /// Of a renamed account that was made again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<Address>,
     /// Its last passwords are not known, so it is suspended and has none.
     pub is_locked: bool,
     /// Sieve scripts that are back, but not active, and those that were left in the archive.
@@ -166,6 +169,9 @@ async fn restore(
     }
     service.begin(&user).await?;
     done.account_created = matches!(revival, Revival::Made | Revival::MadeLocked);
+    if let Answer::Profile(profile) = then.ask(Query::Profile(None)).await? {
+        done.name = profile.naming.name.filter(|_| done.account_created);
+    }
     done.is_locked = revival == Revival::MadeLocked;
     let is_made_anew = revival != Revival::NeverDeleted;
     let mut now = Reader::Now(host, &user);
