@@ -15,7 +15,7 @@ The only runs on separate machines had three servers, where every client's node 
 5. The whole fleet: do 150 servers with 2,400 databases and 30 million accounts start cold in 30 s, and hold their rate for ten minutes through liars, a storm,
    a dead server and a dead rack of ten? What gives when the rate doubles? 150 processes do not even start on one machine. Eight servers rehearse the scripts first.
 
-Each was written down before its run. All runs, with [the full node's](one-full-node.md), took 133 core-hours. Each was made once.
+Each was written down before its run. The first four, with [the full node's](one-full-node.md), took 133 core-hours, and [the fifth](#the-whole-fleet) took 624. Each was made once.
 
 ## The benchmark
 
@@ -29,7 +29,7 @@ Each was written down before its run. All runs, with [the full node's](one-full-
 
 A script beside it recorded each machine's stolen time, timers, round trips and syncs. From the second run it also timed five round trips between kernels and a sync: the *floor* of a save.
 
-## Runs
+## Runs of up to 48 servers
 
 Times are in ms, to save / to open. The faults' figures are for clients of other servers on the affected databases, from half a second on.
 
@@ -68,4 +68,57 @@ In the first run the stalls and the delay struck a server that had lost its acti
 
 **Wrong guesses.** That more cores would lower the floor: with 8, up to 4 were stolen. That 8 s of spinning would find the robbed machines beforehand: it found 9% where the run lost half.
 
-**Not run.** 150 servers, ten minutes, more than 4.8 million accounts, and a rack that is cut off, not paused. Page writes were not counted. The faulty cache took in 52,000 pages in 34 s, which is 1,500 a second on one server.
+## The whole fleet
+
+150 servers of 4 cores in 15 racks, three etcd members of 2 cores, and 150 drivers on 75 more machines. The build was 3e239de9 with the counter of page writes.
+[scaling.md](../docs/operating/scaling.md) has the rates, the times to come back, and the doubled rate. No answer was wrong and no mail was lost, but **the report failed the run**: see 9 below.
+
+| step | outcome |
+|---|---|
+| First start, with empty disks | Every copy healthy in 7.0 s |
+| Import of 30 million accounts | 360 s, with 102 MiB in the CLI |
+| At rest | A node: 5% of a core and 475 MiB, while it read 12 MB/s and was scraped every 5 s. etcd: 100 calls a second |
+| Ten minutes with faults | 207 million messages read back, with the copies. A node: 1.7 GiB, at most 2.3. Two drivers began 9 and 16 s late |
+| The rack returns after about eight minutes | Every copy healthy in 28 s |
+| 50 operations a second a server: the *idle fleet* | Median 15 / 7.2, p99 56 / 40, on a floor of 10 and 50 |
+| Up to four times the rate, then a kill of everything, etcd too | Every database online 8.0 s after the start. Then 134 drivers read that run's 179 million messages back |
+| `candor verify` of the storm's 48 databases | No bad page. Three lacked a copy on a lost machine |
+
+Two machines vanished for good, one 11 s after the overload and one 51 s after the cold start. Their logs went with them, so the cause is unknown. No other had over 2.4 of its 16 GiB in Candor.
+The 16 drivers that used them left no record, since a driver does not give up a silent server. So the doubled rate's waits are those of the other 134.
+
+The p99 of the affected databases, for each second from the fault, to save / to open. Without a fault, the fleet's was 410 / 250.
+
+| second | idle fleet | three liars | storm | dead server | dead rack |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 63 / 86 | 340 / 210 | 1,100 / 1,200 | 2,500 / 2,400 | 3,800 / 4,100 |
+| 1 | 80 / 63 | 360 / 160 | 300 / 220 | 1,700 / 1,500 | 2,900 / 3,100 |
+| 2 | 65 / 65 | 330 / 170 | 410 / 130 | 690 / 550 | 2,100 / 2,000 |
+| 3 | 56 / 40 | 450 / 240 | 310 / 150 | 430 / 290 | 1,100 / 1,300 |
+| 4 | 75 / 43 | 360 / 260 | 240 / 160 | 420 / 300 | 640 / 580 |
+| 5 | 53 / 36 | 390 / 190 | 290 / 260 | 630 / 300 | 1,200 / 790 |
+| 6 | 52 / 40 | 450 / 200 | 430 / 170 | 620 / 450 | 1,500 / 1,400 |
+| 7 | 56 / 44 | 280 / 270 | 410 / 210 | 540 / 210 | 1,500 / 1,100 |
+| 8 | 41 / 38 | 320 / 220 | 330 / 170 | 640 / 310 | 1,600 / 1,100 |
+| 9 | 50 / 42 | 470 / 260 | 310 / 260 | 350 / 190 | 1,700 / 1,700 |
+| all | 56 / 40 | 380 / 230 | 470 / 300 | 860 / 640 | 45,000 / 48,000 |
+
+The last row covers 25, 150, 75, 75 and 150 s, without a fault's first half second. [many-machines.csv](many-machines.csv) has every second.
+
+| | what gave | state |
+|---|---|---|
+| 9 | 34 s after the rack, a server lost 2.2 of its 4 cores, until the load ended. Its clients kept coming, its heartbeats were over 1 s late, and it made 1,548 links anew. Databases with their third copy in the rack waited for it, and 26 of its copies needed seeding. A second server did the same for 40 s. 75 operations had no success in 120 s, and their 35 drivers skipped the last check of their idlers | Open. It is 7 again. Admission refused only 4,100 commands there, and no connection. Untried: links that run ahead of clients' work, and drivers that heed `/readyz` |
+| 10 | The rack's clients filled one server's 16,620 connections for 25 s. Half of the rack's databases were back in 1.8 s, but three took 3.0 to 3.5 s | Open. The first is 5 again |
+| 11 | A save's median rose from 45 ms to 110, and the floor's from 25 to 57. Candor's CPU time stayed level. Measured from outside, the median machine was 96% busy, with its tunnels | The machines' |
+| 12 | 470 switchovers a minute without a fault | Open. It is 6 again, at about the same rate for each server. The traces at 48 showed real waits of 40 to 240 ms behind the suspicions, so the detector was left alone |
+| 13 | `candor status` said `CRITICAL` at 9 of 19 looks before any server died, most often for a database that had no active copy just then | Open |
+| 14 | The storm's pages were all found in 40 s, and all repaired in 95 s | Open. It is 8 again |
+| 15 | At twice the rate the drivers could begin 91% of their operations, and at four times 54%. Nodes refused under 200 commands a second, and let the rest wait for seconds | Open |
+
+With one copy's disk failing, beside two lost servers and three liars, `candor status` had 43 lines and took 0.07 to 0.15 s. The console's call took 0.01 to 0.07 s then, for 72 kB, and at most 0.89 s at the full rate.
+
+**Wrong guesses.** That etcd or the cold start would give first: neither came close. That `UIDNEXT` tells a new inbox's first UID after a cold start: it said 1, and the first message skipped ahead.
+The rehearsal found that, and drivers now ask for that message's UID.
+
+**Scaled down.** Logs of 32 MiB, 8,000 mailboxes in use and 5,000 idlers on each server, for disks of 24 GB and 20,000 open files. A death is a pause of 5 s and then a kill.
+**Not run.** A rack that is cut off, and 150 servers with processor time to spare.
