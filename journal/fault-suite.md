@@ -3,7 +3,7 @@
 **Problem.** The first simulation shared its author's blind spots: it passed 8,000 seeds while a restored
 coordinator could lose mail. A storage engineer would not take it as evidence.
 
-**Chosen: searches that fail in different ways.** The black-box suite was written from the brief and the
+**Chosen: searches that fail in different ways.** The black-box suite was written from the requirements and the
 documents, without sight of the code. The table counts the first 38 bugs. [bugs/](bugs/) has those, and all found since.
 
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
@@ -36,7 +36,7 @@ None of its failures lost mail.
 | `forced` | under 2,000 | 10,750 | [28,001,633](bugs/diverged-copy-kept-an-active-in-doubt.md), [28,107,376](bugs/checker-did-not-know-a-selected-folder.md) | [28,103,401](bugs/diverged-copy-outlasted-the-search.md), [28,104,994 and 28,110,301](bugs/interrupted-forcing-needed-a-second-order.md) |
 
 A last 1,750 to 2,000 of each, from 28,200,000 on d95ee8a, found [one more](bugs/late-offer-kept-a-sound-copy-out.md), which is fixed.
-In session 4, 2,000 of `forced` from 29,000,000 on b899343 met two of those open waits again: [29,000,169](bugs/diverged-copy-outlasted-the-search.md) and [29,000,949](bugs/interrupted-forcing-needed-a-second-order.md).
+Later, 2,000 of `forced` from 29,000,000 on b899343 met two of those open waits again: [29,000,169](bugs/diverged-copy-outlasted-the-search.md) and [29,000,949](bugs/interrupted-forcing-needed-a-second-order.md).
 On 8774242, from the same start, ran 7,000 of `cluster`, 8,750 of `forced` and 4,500 of `moving`. Four failed, all as waits: 29,000,949 again, [29,001,801](bugs/move-waited-beside-two-empty-copies.md) of `moving`,
 and [29,001,343 and 29,002,114](bugs/diverged-copy-outlasted-the-search.md) of `forced`. With 150 s to heal, as an experiment, those two pass every check.
 

@@ -53,7 +53,7 @@ To repeat it, run this in a checkout of each commit, in turn. The faults run at 
     scripts/compare --logs logs --seconds 20 --data-mib 1024 --highest-rate 4285 \
         candor:basic candor:provider candor:lies candor:kill candor:storm
 
-## What the last round's fixes cost
+## What the later fixes cost
 
 Commit 509fc70 against 3c92256, in turn on an idle machine, with `scripts/compare --seconds 20 --data-mib 768 --cache-mib 64 candor:basic`.
 Only that mix was run, without an archive or scripts. The ranges overlap, but two earlier comparisons also lost 3 and 5%, so a small loss is likely.

@@ -1,6 +1,6 @@
 # The promise check
 
-This is what the brief and the documents promised at commit 509fc70. Before each landing, someone who did not write the code
+This is what the requirements and the documents promised at commit 509fc70. Before each landing, someone who did not write the code
 runs every node as its own process, records what clients send and get back while nodes fail under load, and holds the record
 to this list. A promise that is broken is a bug, even where a document lists the breach as known. Change the product to keep a
 promise, and do not reword or renumber the list.
@@ -22,24 +22,24 @@ To add a check, add a row here, and a section with its verdicts at the end.
 *Known* marks a breach that was taken from a test that is expected to fail, or from a document, and not seen in this check.
 A name in code is a test: `tests/run NAME`. *The proofs* are the scripts, not kept here, that showed the bugs of 509fc70.
 
-Sources: **brief** and **rule** (the customer's brief and general rule), **README**, **ARCH** (ARCHITECTURE.md), and the
+Sources: **spec** and **rule** (the product's requirements, and its general rule on robustness), **README**, **ARCH** (ARCHITECTURE.md), and the
 files of `docs/` by name. *The record* is every client request and reply, with its node, start and end, and the times of the
 faults. *The audit* lists every folder and fetches every message after the faults. *Saved* means `250` or a tagged `OK`.
 
-## A. The customer's promises
+## A. The required promises
 
 | # | Promise | Source | Check | Verdict 1 | Verdict 2 | Verdict 3 | Verdict 4 | Verdict 5 |
 |---|---|---|---|---|---|---|---|---|
-| 1 | Data that was confirmed as saved is never lost, for any recipient | rule, brief, promises | The audit finds every saved message that nobody tried to remove | **Broken**. Two disks forgot a commit before etcd had a note of it, and the database came online without it: `without_a_trace_is_kept`. Nothing was lost in any random run | **Broken**. Known: two disks that forget, a truncated log, a page lost on all copies. Nothing was lost in any random run | **Broken**. After a second forcing on a wiped etcd; with logs truncated while nodes wait for etcd; by `UID STORE 1:*`; and the known cases. In no random run | **Broken**. By the cases of 37, 65, 67 and 74; two disks that forget; a truncated log; a page lost on all copies. In no random run | **Broken**. By the cases of 37, 65 and 74; two disks that forget; a truncated log; a page lost on all copies. In no random run |
-| 2 | A saved change is durable on the active and at least one passive, and survives any one copy's crash or lying disk | brief, design I6 | Hang syncs, cut the power of all nodes, empty one disk: 1 still holds. With both passives cut off, nothing is saved | Holds. `test_outages` with both passives away; `test_power` with a disk gone | Holds. Suite; power cuts in the soak | Holds. Suite; power cuts in the soak | Holds. Suite, with power cuts | Holds. Suite, with power cuts |
-| 3 | A read never returns a stale, misdirected or torn page: it gives current data or a retryable error | brief, design I1 | Under every kind of lie, each fetch has the hash of what was sent, and each listing is current | Holds. No wrong hash or stale listing in any soak or storm | Holds. Every record | Holds. Every record | **Broken**. Known: a page of the other history, after an active's machine went back and was forced on. It held in every record | **Broken**. Old mail is served in the case of 37. Known: a page of the other history. It held in every record |
-| 4 | Within a mailbox, clients see their own writes and all that was saved or read before their read began, on any node, also after a failover | brief, promises | No listing or fetch lacks what was saved or seen before it began | **Broken**. With the loss of 1, and after the restore of 37. In no random run | **Broken**. Known: with the losses of 1, the restore of 37 and the clone of 51. In no random run | **Broken**. With the losses of 1 and the restore of 37. In no random run | **Broken**. With the losses of 1 and the clone of 51. In no random run | **Broken**. With the losses of 1 and the clone of 51. In no random run |
-| 5 | A mailbox has one commit order, which fits real time, also after a failover | brief, promises | A later delivery has a higher UID; no UID appears below a listed one; UIDNEXT never goes back | Holds. Every record. After the loss of 1, the next UID was skipped to 131,075 | Holds. Every record | **Broken**. With the restore of 37. It held in every record | **Broken**. Known: files of etcd that go back unseen. It held in every record | **Broken**. The case of 37. Known: files of etcd that go back unseen. It held in every record |
-| 6 | Repair never discards committed data. Each patch source is checked against the log, so two copies with the same bug fool nobody | brief, design I8 | Two disks lose the same pages: 1, 3 and 4 hold, and `verify` ends clean | Holds. `test_sources.TwoCopies`; `NodeAway` on a new seed | Holds. Two liars; suite | Holds. Two liars; suite | **Broken**. Known: the case of 3. Two liars and the suite held | **Broken**. Known: a page of the other history. Two liars held |
-| 7 | With no verified source, only the mailboxes that need the page go read-only or offline. That lifts when a source returns | brief, README | Three disks lose pages: those users get "try again", never a shorter answer; the others are served | Holds. `test_quarantine`, three cases | Holds. Giving up; suite | Holds. Giving up; suite | Holds. Giving up; suite | Holds. Giving up; suite |
-| 8 | A patch delays reads of its pages by at most 2 s at p99. Reads of other pages go on normally | brief, design | Time reads of lost and of untouched mail on a fixed timetable | Not checked. Overloaded machine | **Broken**. With two liars and a source of 40 MB/s: a p99 of 2.3 s, and 2.8 s for other reads. With one liar: 48 and 16 ms | **Broken**. With two liars and a source of 40 MB/s: a p99 of 3.5 s, and 5.2 s for other reads. With one liar: 229 and 79 ms | **Broken**. With two liars and a source of 40 MB/s: a p99 of 2.4 s, and 3.0 s for other reads. With one liar: 74 and 17 ms | **Broken**. Known: two liars and a slow source. Not measured again |
-| 9 | A storm of 40,000 lost pages is repaired, also amid a failover, without swamping the copy that ships the log | brief, promises | After the storm deliveries go on, lag stays level, and all copies become healthy | Not checked. The 40,000 pages were not tried. The smaller storms of `test_storms` were repaired, also amid a failover | Holds. 41,000 pages in 8 s, and 40,000 amid a failover. In the case of 8 the lag stayed under 0.2 s, but repair took 58 s | Holds. 40,900 pages in 14 s, amid a failover. In the case of 8 the lag stayed under 0.7 s, but repair had not ended after 60 s | Holds. 41,500 pages in 9 s, and 39,900 in 11 s amid a failover. In the case of 8 the lag stayed under 0.2 s, but repair had not ended after 60 s | Holds. 42,000 pages in 9 s, amid a failover |
-| 10 | The flush map, log and root can lose writes too, and are repaired, running or at a restart. Checking reads does not double the I/O | brief, design I2, I5 | Lie about each set of those files, across restarts: 1 to 5 hold. Count device reads for each client read | Holds. Two disks dropped map and root writes for a lap of the ring, and restarted; soak. Not counted: device reads | Holds. Lost maps; soak. Not counted: device reads | Holds. Lost maps; soak. 1.04 bytes were read from the device for each byte served | Holds. Lost maps. 1.04 bytes were read from the device for each byte served | Holds. Lost maps. Not counted: device reads |
+| 1 | Data that was confirmed as saved is never lost, for any recipient | rule, spec, promises | The audit finds every saved message that nobody tried to remove | **Broken**. Two disks forgot a commit before etcd had a note of it, and the database came online without it: `without_a_trace_is_kept`. Nothing was lost in any random run | **Broken**. Known: two disks that forget, a truncated log, a page lost on all copies. Nothing was lost in any random run | **Broken**. After a second forcing on a wiped etcd; with logs truncated while nodes wait for etcd; by `UID STORE 1:*`; and the known cases. In no random run | **Broken**. By the cases of 37, 65, 67 and 74; two disks that forget; a truncated log; a page lost on all copies. In no random run | **Broken**. By the cases of 37, 65 and 74; two disks that forget; a truncated log; a page lost on all copies. In no random run |
+| 2 | A saved change is durable on the active and at least one passive, and survives any one copy's crash or lying disk | spec, design I6 | Hang syncs, cut the power of all nodes, empty one disk: 1 still holds. With both passives cut off, nothing is saved | Holds. `test_outages` with both passives away; `test_power` with a disk gone | Holds. Suite; power cuts in the soak | Holds. Suite; power cuts in the soak | Holds. Suite, with power cuts | Holds. Suite, with power cuts |
+| 3 | A read never returns a stale, misdirected or torn page: it gives current data or a retryable error | spec, design I1 | Under every kind of lie, each fetch has the hash of what was sent, and each listing is current | Holds. No wrong hash or stale listing in any soak or storm | Holds. Every record | Holds. Every record | **Broken**. Known: a page of the other history, after an active's machine went back and was forced on. It held in every record | **Broken**. Old mail is served in the case of 37. Known: a page of the other history. It held in every record |
+| 4 | Within a mailbox, clients see their own writes and all that was saved or read before their read began, on any node, also after a failover | spec, promises | No listing or fetch lacks what was saved or seen before it began | **Broken**. With the loss of 1, and after the restore of 37. In no random run | **Broken**. Known: with the losses of 1, the restore of 37 and the clone of 51. In no random run | **Broken**. With the losses of 1 and the restore of 37. In no random run | **Broken**. With the losses of 1 and the clone of 51. In no random run | **Broken**. With the losses of 1 and the clone of 51. In no random run |
+| 5 | A mailbox has one commit order, which fits real time, also after a failover | spec, promises | A later delivery has a higher UID; no UID appears below a listed one; UIDNEXT never goes back | Holds. Every record. After the loss of 1, the next UID was skipped to 131,075 | Holds. Every record | **Broken**. With the restore of 37. It held in every record | **Broken**. Known: files of etcd that go back unseen. It held in every record | **Broken**. The case of 37. Known: files of etcd that go back unseen. It held in every record |
+| 6 | Repair never discards committed data. Each patch source is checked against the log, so two copies with the same bug fool nobody | spec, design I8 | Two disks lose the same pages: 1, 3 and 4 hold, and `verify` ends clean | Holds. `test_sources.TwoCopies`; `NodeAway` on a new seed | Holds. Two liars; suite | Holds. Two liars; suite | **Broken**. Known: the case of 3. Two liars and the suite held | **Broken**. Known: a page of the other history. Two liars held |
+| 7 | With no verified source, only the mailboxes that need the page go read-only or offline. That lifts when a source returns | spec, README | Three disks lose pages: those users get "try again", never a shorter answer; the others are served | Holds. `test_quarantine`, three cases | Holds. Giving up; suite | Holds. Giving up; suite | Holds. Giving up; suite | Holds. Giving up; suite |
+| 8 | A patch delays reads of its pages by at most 2 s at p99. Reads of other pages go on normally | spec, design | Time reads of lost and of untouched mail on a fixed timetable | Not checked. Overloaded machine | **Broken**. With two liars and a source of 40 MB/s: a p99 of 2.3 s, and 2.8 s for other reads. With one liar: 48 and 16 ms | **Broken**. With two liars and a source of 40 MB/s: a p99 of 3.5 s, and 5.2 s for other reads. With one liar: 229 and 79 ms | **Broken**. With two liars and a source of 40 MB/s: a p99 of 2.4 s, and 3.0 s for other reads. With one liar: 74 and 17 ms | **Broken**. Known: two liars and a slow source. Not measured again |
+| 9 | A storm of 40,000 lost pages is repaired, also amid a failover, without swamping the copy that ships the log | spec, promises | After the storm deliveries go on, lag stays level, and all copies become healthy | Not checked. The 40,000 pages were not tried. The smaller storms of `test_storms` were repaired, also amid a failover | Holds. 41,000 pages in 8 s, and 40,000 amid a failover. In the case of 8 the lag stayed under 0.2 s, but repair took 58 s | Holds. 40,900 pages in 14 s, amid a failover. In the case of 8 the lag stayed under 0.7 s, but repair had not ended after 60 s | Holds. 41,500 pages in 9 s, and 39,900 in 11 s amid a failover. In the case of 8 the lag stayed under 0.2 s, but repair had not ended after 60 s | Holds. 42,000 pages in 9 s, amid a failover |
+| 10 | The flush map, log and root can lose writes too, and are repaired, running or at a restart. Checking reads does not double the I/O | spec, design I2, I5 | Lie about each set of those files, across restarts: 1 to 5 hold. Count device reads for each client read | Holds. Two disks dropped map and root writes for a lap of the ring, and restarted; soak. Not counted: device reads | Holds. Lost maps; soak. Not counted: device reads | Holds. Lost maps; soak. 1.04 bytes were read from the device for each byte served | Holds. Lost maps. 1.04 bytes were read from the device for each byte served | Holds. Lost maps. Not counted: device reads |
 | 11 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer | rule | 1 to 5 and 13 to 23 hold under those faults, with clients on every node, the faulty one too | Holds. Soak; `test_failover` | Holds. Every record | **Broken**. The case of 23 takes one pause. It held in every record | **Broken**. Known: the case of 23, behind a partition. It held in every record | **Broken**. Known: the case of 23, behind a partition. It held in every record |
 | 12 | A node that comes back with an old or empty disk catches up before it votes or answers, even if another node dies at once | rule, README, design I7 | Only A and B have the newest mail, A goes back, B dies: the database waits or is right | Holds. Soak (`old_disk_then_death`); `test_restarts` | Holds. Soak; two liars | Holds. Sites; soak; two liars | Holds. Sites; soak; two liars | Holds. Sites; two liars |
 
@@ -93,7 +93,7 @@ faults. *The audit* lists every folder and fetches every message after the fault
 | 46 | A copy never gives up the last source of a page. What disks never take, or what two lose while the third node is away, comes back. Repairs and seeds are read back | design I9, README | Disks drop the same pages while the log wraps: 1 holds, and nothing is quarantined | Holds. `NodeAway` on a new seed; the proofs of lost maps, holes in segments and moved last sources | Holds. Lost maps; suite | **Broken**. Known: a diverged copy with a page's last image. Lost maps and the suite held | **Broken**. Known: a set-aside copy that has lost its root supplies no page. Lost maps and the suite held | **Broken**. Known: a set-aside copy that has lost its root supplies no page. Lost maps held |
 | 47 | With a node down for good, the others keep their log in `kept_log_percent` (25%) of the disk and take all mail. Out of room, precautions go first, with an alarm; for a last source, new mail gets "try again" | promises, README | Small disks, one node away, a flood | Holds. `NodeDownForGood`; `DisksFillUp` on a new seed | Holds. Suite | Holds. Suite | Holds. Suite | Holds. Suite |
 | 48 | A disk that nears full raises an alarm. Without two copies that have room, new mail gets "try again". Reading, deleting and repair go on, and deleting makes room | promises | Fill small disks by mail, and by another program | Holds. `test_space`; `DisksFillUp`. Not tried: filling by another program | Holds. Suite | Holds. Suite; one to three disks that another program filled | Holds. Suite; one to three disks that another program filled | Holds. Suite. Not tried: filling by another program |
-| 49 | Any one disk's lost write is survived, whichever file it hits, `owner`, `layout`, `members` and `placements/db<N>` too. A page file that is gone or short is refilled before its copy is healthy | brief, ARCH, promises | Make each file old, empty, zeroed or gone on one node, and restart it: it comes back healthy, and 1 to 5 hold | Holds. Soak (`old_files`, `lost_files`, `scribble`); `test_data_folders`; the proofs of `owner` and `placements` | Holds. Soak; suite | Holds. Soak; suite | Holds. Soak; suite | **Broken**. Known: `candor dev` does not notice if both of its coordinator's files lose a write. The soak and the suite held |
+| 49 | Any one disk's lost write is survived, whichever file it hits, `owner`, `layout`, `members` and `placements/db<N>` too. A page file that is gone or short is refilled before its copy is healthy | spec, ARCH, promises | Make each file old, empty, zeroed or gone on one node, and restart it: it comes back healthy, and 1 to 5 hold | Holds. Soak (`old_files`, `lost_files`, `scribble`); `test_data_folders`; the proofs of `owner` and `placements` | Holds. Soak; suite | Holds. Soak; suite | Holds. Soak; suite | **Broken**. Known: `candor dev` does not notice if both of its coordinator's files lose a write. The soak and the suite held |
 | 50 | One empty data folder fills by itself. Two or three unmounted disks lose nothing. Two or three disks that go back together are noticed | README, promises | Start nodes on empty or old folders: the database waits or is right | **Broken**. Two disks that go back are not noticed in the case of 1. They were in `test_rollbacks`, and whenever the third disk had the mail. `Unmounted` held | **Broken**. Known: the two disks of 1. It held whenever a trace was left | **Broken**. Known: two disks that forget without a trace. It held whenever a trace was left | **Broken**. Two disks that forget without a trace. It held whenever a trace was left | **Broken**. Two disks that forget without a trace. It held whenever a trace was left |
 | 51 | A config runs in one place only. After `node moved`, the old host is shut out even if it still runs. A clone on the same etcd, and a changed number of databases, are refused; a clone with its own etcd gets no link | README, design I11 | Start twins and clones that have clients; 1 to 5 hold | Holds. `test_identity`, `test_clones`; `Twin` on a new seed | **Broken**. A clone at the same addresses served an old mailbox. The suite held | **Broken**. Known: a clone at the same addresses | **Broken**. A clone at the same addresses | **Broken**. A clone at the same addresses |
 | 52 | Nothing that a client sent is taken for structure. A wrong `storage_secret`, a busy or foreign data folder, and a format other than 3 are refused, and the files left alone | design I10, ARCH | Deliver forged records and crash; start with each wrong thing, and hash the files | Holds. `test_forgery`, `test_node.Refusals`. Not tried: another format | Holds. Suite | Holds. Suite | Holds. Suite | Holds. Suite |
@@ -258,7 +258,7 @@ None failed, but for one that needs the sabotaged build, which was not made. No 
 | Three soaks of 2 to 3 minutes, seeds 9461004 (real disk), 9461019 (ext4) and 9461031 (XFS) | 150 faults, 220,000 requests, no violation. The longest outage of a database was 11 s, and 1.1 s with one faulty node |
 | 29 runs of the scripts of check 3, on seeds from 9461001, with an upgrade from 150d936 under load added: 15 on the real disk, and 17 with an etcd of three members | 930,000 requests. No lost mail and no wrong answer. The breach of 39. Two runs failed; see below |
 | Four runs of a minute by others, with a model of each mailbox, on seed 9462001: forcings, harmed disks, two liars, truncated logs | No violation |
-| 52 scripts that showed earlier bugs of this round | 43 passed. Four of those first had to be changed: one expects the exit code that 76 asks for, one follows the documented cure for a bare mount point, and two wait 1.5 s before they copy a new archive. Nine showed breaches of 32, 65, 72, 73, 74 and 90 |
+| 52 scripts that showed earlier bugs | 43 passed. Four of those first had to be changed: one expects the exit code that 76 asks for, one follows the documented cure for a bare mount point, and two wait 1.5 s before they copy a new archive. Nine showed breaches of 32, 65, 72, 73, 74 and 90 |
 | 12 scripts by others, of bugs that were found during this check | Each showed its breach: of 19, 26, 27, 33, 37, 42, 65, 67, 72, 75 and 80 |
 | `candor-bench storm`, `neighbours` and `overload`, one run each, on the real disk | The breaches of 8 and 81. `neighbours` ended early, when a node closed a greedy session, as in check 3; its last words were not recorded |
 
@@ -287,7 +287,7 @@ Both checkers of check 3 judged the records, but for the scripts of Sieve and of
 | A soak of 100 s, seed 9570019 (ext4) | 3c92256 | 41 faults, 33,000 requests, no violation |
 | 21 runs of the scripts of check 4, on seeds from 9570001: 11 on the real disk, and 10 with an etcd of three members | 3c92256 | 716,000 requests. No lost mail and no wrong answer from a running cluster. The breach of 39, and the first of 70 |
 | Three runs of a minute with a model of each mailbox, on seed 9570000: forcings, harmed disks, two liars | 3c92256 | No violation |
-| 73 cases that showed earlier bugs of this round, those found during and after check 4 among them | 3c92256 | 61 passed. Twelve showed breaches of 26, 27, 32, 33, 37, 42, 65, 73, 74 and 75 |
+| 73 cases that showed earlier bugs, those found during and after check 4 among them | 3c92256 | 61 passed. Twelve showed breaches of 26, 27, 32, 33, 37, 42, 65, 73, 74 and 75 |
 | 392 runs of the suite | 3c92256 | None failed, but for one that needs the sabotaged build, which was not made |
 | Two soaks of 2 minutes, seeds 9580001 (real disk) and 9580007 | 0c18721 | 89 faults, 107,000 requests, no violation. The longest outage of a database was 17 s |
 | Ten runs of the scripts, on seeds from 9580002: Sieve, forcing under load, the archive beside moves, restores to a time, sites, a restored etcd, lone rebuilds, two liars, lost maps, accounts | 0c18721 | 304,000 requests. No lost mail and no wrong answer |
@@ -296,7 +296,7 @@ Both checkers of check 3 judged the records, but for the scripts of Sieve and of
 | 41 runs of the suite: Sieve, forcing, search, content and restore points | 0c18721 | None failed |
 | After two later fixes, 7c9c3c4 and b0257e1: a soak of 2 minutes, seed 9690001, and the scripts of restores to a time and of the archive beside moves, seeds 9690002 and 3, all on tmpfs | 6059c2f | 187,000 requests, no violation. The soak had 55 faults. All 13 restores had the right mail |
 | The cases of those two fixes; `user restore` after two forcings, in a restored cluster, after an outage of the archive, and amid switchovers and kills | 6059c2f | The stale copy was refused, and every other `user restore` succeeded. In 20 starts with one node unmounted, nothing was uploaded to its mount point. In four of them nobody archived, which is a known issue, and in five more the first `archive flush` failed |
-| After the round's last fix, bccf60b: restores to a time, a soak of 90 s, seeds 9770701 and 2, and six chains of forcings | 3ad273a | 113,000 requests, no violation. Of 52 moments in those chains, 39 were restored exactly, and 6 were refused as a known issue says. 7 lacked the last message, which a forcing had given up before it was archived |
+| After the last fix, bccf60b: restores to a time, a soak of 90 s, seeds 9770701 and 2, and six chains of forcings | 3ad273a | 113,000 requests, no violation. Of 52 moments in those chains, 39 were restored exactly, and 6 were refused as a known issue says. 7 lacked the last message, which a forcing had given up before it was archived |
 
 **Not run again**, and taken from check 4 and the README's known issues: the times of 8 and 81. Every other breach that is marked *known* is taken from the known issues,
 but for that of 26, which [imap.md](../docs/reference/imap.md) states.

@@ -1,6 +1,6 @@
 # An archive in one node's bare mount point stopped the others' uploads (open)
 
-**Found by** the tester of the operator's tools, in session 4. One node lacked the share, and had begun an archive in its mount point. The nodes with the share refused to upload too, so nobody archived, and `archive flush` failed. The status shows it.
+**Found by** the tester of the operator's tools. One node lacked the share, and had begun an archive in its mount point. The nodes with the share refused to upload too, so nobody archived, and `archive flush` failed. The status shows it.
 
 - If that node [began first](nodes-began-archives-in-the-same-millisecond.md), as in 15 of 58 starts. Mounting the share and restarting it did not end that in 2 of 3 tries.
 - While [the third node was down](unseen-archive-was-used-in-an-outage.md), in 13 of 13 tries.

@@ -1,6 +1,6 @@
 # A page with many changes was not found in a sound archive
 
-**Found by** the tester of the operator's tools, in session 3. After 45,000 messages had passed through one mailbox, `user restore` said that the archive lacked a page, and repair could not get it either.
+**Found by** the tester of the operator's tools. After 45,000 messages had passed through one mailbox, `user restore` said that the archive lacked a page, and repair could not get it either.
 
 **Cause.** A search gathered a page's changes in memory on its way back through the log, and stopped at 64 MiB.
 

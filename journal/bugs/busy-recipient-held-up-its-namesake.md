@@ -1,7 +1,7 @@
 # A busy recipient held up an account that is named like its detail
 
 **What broke.** While `ann@` made a long change, a message for her and the account `ann+team@` waited at RCPT for up to 4 minutes, and the other way round too.
-**Found by** the tester of clients and connectors, by reading, in session 4.
+**Found by** the tester of clients and connectors, by reading.
 
 **Cause.** [The short patience](busy-recipient-held-up-the-others.md) needs two accounts, and until they are looked up, both names look like one.
 

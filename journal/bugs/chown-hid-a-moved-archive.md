@@ -1,6 +1,6 @@
 # A `chown` made the nodes refuse a moved archive, or take the old one
 
-**Found by** the tester of the last fixes, in session 3. It was a new bug of [that fix](uploads-went-to-a-bare-mount-point.md). After a `chown -R` or a backup by hard links
+**Found by** the tester of the last fixes. It was a new bug of [that fix](uploads-went-to-a-bare-mount-point.md). After a `chown -R` or a backup by hard links
 during a move of the archive's folder, all nodes refused the new volume. Without the mount they uploaded to the old files, and `user salvage` gave up mail that the real archive had.
 
 **Cause.** The copy whose description had the later ctime was taken for the later copy. Any change to a file's owner, mode or links raises that too.
@@ -18,6 +18,6 @@ needs the operator's [word](../../docs/operating/archive.md#beginning-anew). So 
 
 **Tests.** `a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy`, `a_copy_that_is_mounted_under_a_session_gets_the_log_that_it_lacks`.
 
-**What the fix missed.** Found by the tester who attacked it, in session 4. An object that was deleted, as by a clean-up of empty files, was not written again, so the next copy was refused.
+**What the fix missed.** Found by the tester who attacked it. An object that was deleted, as by a clean-up of empty files, was not written again, so the next copy was refused.
 Now each look replaces it, for one more `stat`. Test: `a_copy_is_taken_though_the_folders_empty_files_were_once_deleted`.
 Earlier releases wrote none. So if the first start after an upgrade finds only the old files, it takes those, and then the real archive needs the operator's word. That is a known issue.

@@ -21,5 +21,5 @@ Repair reads the description once a second.
 **Wrong guesses.** That etcd or the addresses could tell the two apart. Production changes both, and a copy may restore
 production's etcd.
 
-**Open.** The tester of the operator's tools showed that cost in session 4, with an upgrade from 509fc70 that was rehearsed on a copy. That release recorded the `peer_secret` nowhere, so the copy cannot know
+**Open.** The tester of the operator's tools showed that cost, with an upgrade from 509fc70 that was rehearsed on a copy. That release recorded the `peer_secret` nowhere, so the copy cannot know
 that it is one. Asking for `archive claim` would stop the archive of every cluster that upgrades, which is worse. Expected to fail: `a_copy_of_the_cluster_does_not_take_over_a_history_without_an_owner`.

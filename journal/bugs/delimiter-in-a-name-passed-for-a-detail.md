@@ -1,7 +1,7 @@
 # Sieve took a delimiter in an account's name for the start of a detail
 
 **What broke.** With `delimiters = "+-"`, all mail for the account `ann-marie@` had the `:detail` "marie", and was filed by it. And a message that `ann-marie@` redirects to `ann@`
-is in a loop for `ann@`'s own redirect. So is one from an account `ann+team@`. **Found by** the tester of clients and connectors, in session 4.
+is in a loop for `ann@`'s own redirect. So is one from an account `ann+team@`. **Found by** the tester of clients and connectors.
 
 **Cause.** Sieve cut every address at its first delimiter, where LMTP takes the longest name that exists.
 

@@ -1,6 +1,6 @@
 # An earlier forcing outranked a later one
 
-**Found by** the tester of the core, in session 3. Two copies were forced on twice. etcd was wiped, and the third was forced on with an empty one, and took mail.
+**Found by** the tester of the core. Two copies were forced on twice. etcd was wiped, and the third was forced on with an empty one, and took mail.
 When one of the first two returned it won, and that mail was set aside. In a second form, two forcings got the same epoch, so one UIDVALIDITY and UID named two messages.
 
 **Cause.** A timeline began at `max(time, last epoch) + gap`. For 48 days after any timeline the clock played no part, as in
@@ -13,10 +13,10 @@ unless the record names the best one's, or two copies have that and the record d
 Only the earlier mail can be kept then, and forcing sets the later aside.
 That in turn stopped a database whose record was merely restored to an epoch that a later forcing had given up, as the next tester found. The record [now names its timeline](restored-record-passed-for-a-rival.md).
 
-**Another,** found by the second tester of the core, in session 3. The archive had the higher timeline, so it took no more log, and a restore gave the mail that had been given up.
+**Another,** found by the second tester of the core. The archive had the higher timeline, so it took no more log, and a restore gave the mail that had been given up.
 We had written that nothing knows of the earlier forcings, but the archive does. Now the order has its last timeline as a floor.
 
-**A third,** found by the tester of the core, in session 4. etcd was then restored from a backup of the earlier forcings. Its record named their timeline, so one returning copy won unasked.
+**A third,** found by the tester of the core. etcd was then restored from a backup of the earlier forcings. Its record named their timeline, so one returning copy won unasked.
 Now a doubted record that names a timeline counts only if two copies have it (`a_restored_record_does_not_show_that_the_timeline_of_one_copy_is_the_later`).
 
 **Tests.** `a_forcing_outranks_the_last_timeline_of_the_archive`, `a_forcing_learns_the_last_timeline_but_waits_for_no_hung_archive`,

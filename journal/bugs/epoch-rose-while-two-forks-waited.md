@@ -1,6 +1,6 @@
 # The epoch rose while a database waited on two forks
 
-**Found by** the developer of [an earlier fix](epoch-ids-were-compared-only-for-moved-copies.md), in session 2. It rose by one every 3 s.
+**Found by** the developer of [an earlier fix](epoch-ids-were-compared-only-for-moved-copies.md). It rose by one every 3 s.
 
 **Cause.** When a candidate gave up, the copy that agreed with it heard of that first, and claimed at once. The third copy's word, which shows the fork, came a moment later.
 

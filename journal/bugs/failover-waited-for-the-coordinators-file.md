@@ -1,6 +1,6 @@
 # A failover waited for the built-in coordinator's file
 
-**Found by** CI, which refused session 3: `BuiltIn.test_large_messages_in_flight_at_a_kill_arrive_whole` took 3.7 s. The databases that
+**Found by** CI, which failed: `BuiltIn.test_large_messages_in_flight_at_a_kill_arrive_whole` took 3.7 s. The databases that
 had failed over were 1.3 s behind those that had not. A trace of each node's I/O then showed gaps of half a second with none.
 
 **Cause.** A failover writes its record twice, and each write first waits for the one under way. The built-in coordinator made a new file for each,

@@ -1,7 +1,7 @@
 # A FETCH behind a long change held uncounted mail
 
 A FETCH that had read its messages kept them for up to 4 minutes outside the bound on slow readers, while its `\Seen` waited behind a long change.
-**Found by** the tester of clients and connectors, by reading, in session 4. It was shown with a slowed store, and not on real nodes.
+**Found by** the tester of clients and connectors, by reading. It was shown with a slowed store, and not on real nodes.
 
 **Cause.** Only waits for the client, or for a turn to read, were counted.
 

@@ -1,7 +1,7 @@
 # The first recipients decided for a whole pipeline
 
 **What broke.** If a crowded node did not admit the first recipient's account, all RCPTs behind it got "try again". And 70 details of a busy account with a quota,
-named first, held up another recipient for 170 s. **Found by** the tester of clients and connectors, in session 3.
+named first, held up another recipient for 170 s. **Found by** the tester of clients and connectors.
 
 **Cause.** One account asked for the message's pass. And [the short patience](busy-recipient-held-up-the-others.md) needed another account among the 64 RCPTs that are looked up at once.
 

@@ -1,6 +1,6 @@
 # A forgotten rebuild took a forced database back
 
-**Found by** the tester of the core, in session 3. Two copies were rebuilt elsewhere, the three present ones went down, and etcd was restored. The two old ones were forced on, and took mail.
+**Found by** the tester of the core. Two copies were rebuilt elsewhere, the three present ones went down, and etcd was restored. The two old ones were forced on, and took mail.
 When the others returned they put their placement into etcd, and the database waited. Forcing it again set the newer mail aside.
 
 **Cause.** A new timeline passed every epoch and version that a missing copy could have seen, but not its placement's number.

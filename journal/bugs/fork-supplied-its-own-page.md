@@ -1,6 +1,6 @@
 # A fork supplied a page of its own
 
-**Found by** the developer, by reading, in session 3. Two machines and etcd were reverted unseen, and used an epoch again. The third copy came back with the first history,
+**Found by** the developer, by reading. Two machines and etcd were reverted unseen, and used an epoch again. The third copy came back with the first history,
 and a repair took its page: the same number and version, but another message's bytes.
 
 **Cause.** A diverged copy held its pages back only if its own log or a seed had shown the fork. Where the active saw it first, or nobody had yet, it supplied them.

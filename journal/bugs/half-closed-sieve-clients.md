@@ -1,6 +1,6 @@
 # A ManageSieve client that closes its sending half can change nothing (open)
 
-**What breaks.** `printf ... | nc -N` gets `NO (TRYLATER)` for each change, however often it tries. **Found by** the tester of clients and connectors, in session 4.
+**What breaks.** `printf ... | nc -N` gets `NO (TRYLATER)` for each change, however often it tries. **Found by** the tester of clients and connectors.
 
 **Cause.** On the wire that is the same as leaving, and the change of a client that has left [must not run](../late-changes.md).
 

@@ -6,10 +6,10 @@
 
 **Open.** No fix was tried: going on would give up commits without an order. Give it again. The log that was cut is in `set-aside/`, but a failover does not read it there. The search is unchanged, so this seed fails.
 
-**A second form,** seed 28,110,301, traced in session 4. etcd was restored, and the forced copy had both others set aside. It lost power while it seeded them, before it had published. Two empty copies and a doubted record look like
+**A second form,** seed 28,110,301, traced. etcd was restored, and the forced copy had both others set aside. It lost power while it seeded them, before it had published. Two empty copies and a doubted record look like
 two disks that are not mounted, so it waits with that reason. Nothing is lost, and a second order ends it. The forced epoch in the third log does not show that the other disks are the ones that the operator saw.
 
-**A third form,** seed 29,000,949, traced in session 4. All nodes lost power 0.7 s after the forced claim, before the epoch was opened, and etcd was then restored. The order went with the processes, so the two copies wait for the third, which cannot open,
+**A third form,** seed 29,000,949, traced. All nodes lost power 0.7 s after the forced claim, before the epoch was opened, and etcd was then restored. The order went with the processes, so the two copies wait for the third, which cannot open,
 as they did before it. No log has the new epoch. An order is kept in memory alone, by design (`failover::force`). No second order was tried on this seed.
 
 **Tests.** `an_interrupted_forcing_goes_on_when_a_longer_log_with_a_hole_returns` and `an_interrupted_forcing_goes_on_beside_two_empty_copies`, expected to fail.

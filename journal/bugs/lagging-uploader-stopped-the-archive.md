@@ -1,6 +1,6 @@
 # An uploader that got no log stopped the archive, unseen
 
-**Found by** the tester of the operator's tools, in session 3. While etcd was down, the uploader's disk hung, or its link to the active was cut. Mail flowed, and the status
+**Found by** the tester of the operator's tools. While etcd was down, the uploader's disk hung, or its link to the active was cut. Mail flowed, and the status
 said "0.0 s behind". A restore had none of the 45 messages of the last 45 s.
 
 **Cause.** The uploader is the first acker of the coordinator's record that is not stuck. Without etcd a copy that lags stays in the record, and it is not stuck: it has uploaded all that it has.

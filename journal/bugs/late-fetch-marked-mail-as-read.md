@@ -1,12 +1,12 @@
 # A FETCH whose client had left marked mail as read
 
-A paused node ran `FETCH BODY[]` after its client had hung up, and set `\Seen` over a later "mark as unread". **Found by** the tester of clients and connectors, in session 3.
+A paused node ran `FETCH BODY[]` after its client had hung up, and set `\Seen` over a later "mark as unread". **Found by** the tester of clients and connectors.
 
 **Cause.** That change was sent without asking whether its client still waits.
 
 **Fix** (`Fetcher`). It asks. A client that has hung up is probed, after all output has gone, so that the probe cannot land inside a message.
 
-**The fix caused a bug,** found by the tester who attacked it, in session 3. The probe [stood behind the download](probe-cut-off-a-slow-reader.md), so a script that read 16 KB/s was cut off. Now the download leaves first.
+**The fix caused a bug,** found by the tester who attacked it. The probe [stood behind the download](probe-cut-off-a-slow-reader.md), so a script that read 16 KB/s was cut off. Now the download leaves first.
 
 **Tests.** `a_fetch_probes_only_once_its_download_has_left`, `test_a_fetch_whose_connection_closed_while_its_node_was_paused`, `test_a_script_that_closes_its_sending_half_reads_its_mail_whole_and_marks_it`.
 

@@ -1,7 +1,7 @@
 # A copy that was being taken off the record was shown as healthy
 
 **What broke.** `test_a_node_is_safe_to_stop_only_while_the_others_could_go_on` failed once on a busy disk. `candor dev` had said `ready`, and a moment
-later `safe-to-stop` called a copy not healthy, with no fault between. **Found by** the full suite, at the end of session 3.
+later `safe-to-stop` called a copy not healthy, with no fault between. **Found by** the full suite.
 
 **Cause,** from that run's logs. etcd took over a second to publish the first epoch, which used up the time that new ackers get to settle in. One passive was trusted 20 ms
 after the other, so the active proposed to drop it. That swap took 0.6 s. Meanwhile the copy kept up and was still listed, so the status called it

@@ -1,6 +1,6 @@
 # Copies that a forcing had left out took over at the upgrade
 
-**Found by** the tester of the late fixes to the core, in session 3. An earlier release had forced a database on after [etcd had forgotten a rebuild](forgotten-rebuild-took-a-forced-database-back.md).
+**Found by** the tester of the late fixes to the core. An earlier release had forced a database on after [etcd had forgotten a rebuild](forgotten-rebuild-took-a-forced-database-back.md).
 The missing nodes returned at the upgrade's own start. The database waited, and forcing it again set the mail since the first forcing aside.
 
 **Cause.** The placement's number was raised only when an active published. Before that, the others heard of the missing copies' higher one. In a cluster from an archive it was never raised.
@@ -17,7 +17,7 @@ A sabotage stands for the earlier release. The model has no forcing.
 
 **Limits,** by reading. A copy whose files are gone has no log to tell its timeline, so its node's placement still counts. And a move that is closing at the upgrade puts the raise off until the next failover.
 
-**Open,** found by the tester of this fix, in session 4. If etcd is wiped or restored for the upgrade, no record tells of the forcing: the left-out copies go on, and the forced ones are set aside.
+**Open,** found by the tester of this fix. If etcd is wiped or restored for the upgrade, no record tells of the forcing: the left-out copies go on, and the forced ones are set aside.
 And copies that were themselves on a forgotten timeline are not a gap below the record's, so the database waits as before.
 
 **Tried, and not kept.** Two changes, run together against the simulator's `timelines` scenarios.

@@ -2,7 +2,7 @@
 
 **Since fixed** by [the nodes' votes](../the-nodes-vouch-for-etcd.md), which has the present tests and limits. What follows is from before.
 
-**Open. Found by** the tester of this session's fixes to the core, in session 4. Two copies were rebuilt elsewhere, the three present ones and etcd were lost, and the two old ones were forced on.
+**Open. Found by** the tester of the latest fixes to the core. Two copies were rebuilt elsewhere, the three present ones and etcd were lost, and the two old ones were forced on.
 Later etcd was restored or wiped, and the three came up while the two were down. They served the mailbox that had been given up, and took mail. When the two returned, that mail was set aside without an order.
 
 **Cause.** A doubted record waits for the three copies of the latest placement that they know. None of those saw the forcing, and etcd has forgotten it. Later the forced copies' placement wins.
@@ -19,6 +19,6 @@ The operator cannot choose their mail, and forcing's report does not count it, a
 
 **Test.** `copies_that_a_forgotten_forcing_left_out_do_not_go_on_by_themselves`, expected to fail. Its control is `copies_that_a_forgotten_forcing_left_out_yield_if_all_start_together`.
 
-**Open, and new with that wait.** Found by its tester, in session 4. A backup of etcd from during the wait brings `forked` back. And if etcd goes back unseen to before an ordinary forcing, copies that have moved since
+**Open, and new with that wait.** Found by its tester. A backup of etcd from during the wait brings `forked` back. And if etcd goes back unseen to before an ordinary forcing, copies that have moved since
 count as left out. Each needs a needless forcing, and loses no mail, so the fix stays. Dropping the mark once a copy is a timeline beyond the record was not tried, for lack of time.
 `a_backup_from_during_that_wait_does_not_bring_it_back` shows the first, and is expected to fail.

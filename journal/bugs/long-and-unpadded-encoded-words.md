@@ -1,7 +1,7 @@
 # Long and unpadded encoded words were not found
 
 **What broke.** SEARCH and Sieve's `header` missed the last one or two bytes of a base64 word without padding, and all of a word over 1 KiB.
-RFC 2047 allows neither, but mail has them, and Dovecot finds them. **Found by** the tester of clients and connectors, in session 3.
+RFC 2047 allows neither, but mail has them, and Dovecot finds them. **Found by** the tester of clients and connectors.
 
 **Cause.** The decoder drops an unfinished group. And a limit on a word's length kept unfinished words from taking square time.
 

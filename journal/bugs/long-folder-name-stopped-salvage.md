@@ -1,6 +1,6 @@
 # One long folder name stopped every export and salvage
 
-**Found by** the tester of the operator's tools, in session 3. With a folder of 97 Russian letters, `user export` and `user salvage` wrote nothing. A quarantined mailbox cannot rename it, so it stayed read-only.
+**Found by** the tester of the operator's tools. With a folder of 97 Russian letters, `user export` and `user salvage` wrote nothing. A quarantined mailbox cannot rename it, so it stayed read-only.
 
 **Cause.** A Maildir++ has the whole name in that of one directory, which takes 255 bytes. Candor allows 1,000.
 

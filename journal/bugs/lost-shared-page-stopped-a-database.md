@@ -1,7 +1,7 @@
 # A lost shared page stopped a whole database
 
 **What broke.** If no copy had the free-space summary or a page of the receipts, every delivery to the database was
-told to try again, for good. A lost bitmap stopped expunges, and a lost list of drafts stopped large messages. The brief
+told to try again, for good. A lost bitmap stopped expunges, and a lost list of drafts stopped large messages. The specification
 lets only the affected mailboxes stop, and these pages hold nobody's mail.
 
 **Found by** review, against trap 15 of the prior art.

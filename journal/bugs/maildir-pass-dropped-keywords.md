@@ -1,6 +1,6 @@
 # A pass over a Maildir dropped keywords in silence
 
-**Found by** the tester of the operator's tools, in session 4. Of a folder with 30 keywords, 26 arrived, and the report said `identical`. If a pass over IMAP had brought the rest, they were removed.
+**Found by** the tester of the operator's tools. Of a folder with 30 keywords, 26 arrived, and the report said `identical`. If a pass over IMAP had brought the rest, they were removed.
 
 **Cause.** A file's name has 26 letters for keywords. Dovecot keeps further ones only in its index, which we do not read, and the comparison read the same names.
 

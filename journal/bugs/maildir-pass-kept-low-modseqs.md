@@ -1,6 +1,6 @@
 # A pass over a Maildir kept the low MODSEQs of an earlier pass over IMAP
 
-**Found by** the tester of the operator's tools, in session 4. Flags were set and taken back between the two passes. Candor's HIGHESTMODSEQ was then below the one that an app
+**Found by** the tester of the operator's tools. Flags were set and taken back between the two passes. Candor's HIGHESTMODSEQ was then below the one that an app
 had from Dovecot, so the app kept stale flags, and missed later changes.
 
 **Cause.** A source without MODSEQs gave high ones only to what was new or had changed.

@@ -2,7 +2,7 @@
 
 **Open.** No mail is lost, and no answer is wrong.
 
-**Found by** the simulator in session 4: `moving`, seed 29,001,801, "hang: not healthy under load". It fails before that session's fixes too.
+**Found by** the simulator: `moving`, seed 29,001,801, "hang: not healthy under load". It fails before the fixes of that time too.
 
 **Cause.** etcd was restored to a record of a move that was closing, so four copies answer. The joining copy and one acker are empty. After a restore, two empty copies
 count as two disks that are not mounted (`failover::folders`), whatever the others hold. That was read from the last state. The faults before it were not traced.

@@ -1,6 +1,6 @@
 # A node without an archive kept the uploads
 
-**Found by** the second tester of the operator's tools, in session 3. One node's config had no `[archive]`. Nobody uploaded the databases of which it would have been
+**Found by** the second tester of the operator's tools. One node's config had no `[archive]`. Nobody uploaded the databases of which it would have been
 the uploader, and `archive flush` said that they were not online.
 
 **Cause.** Such a node gave its partners no standing. So it was neither absent, behind nor in disagreement, and they left the job to it.

@@ -1,6 +1,6 @@
 # Nodes that began their archives in the same millisecond took them for one
 
-**Found by** the tester of the operator's tools, in session 4. Three nodes on one machine started together, one without the share. In 10 of 58 starts that one uploaded to its
+**Found by** the tester of the operator's tools. Three nodes on one machine started together, one without the share. In 10 of 58 starts that one uploaded to its
 bare mount point, and `archive flush` succeeded. In 8 of those `candor restore` failed. [The last fix](unseen-archive-was-used-in-an-outage.md) had taken such a tie for a freak.
 
 **Cause.** Only the time of their beginning tells two folders' archives apart, and the uploaders wake within milliseconds of each other.

@@ -1,6 +1,6 @@
 # Other users of etcd hid a restore
 
-**Found by** the tester of the core, in session 3. After `etcdctl snapshot restore`, other software wrote 200 keys before any node looked. Two old copies then served a mailbox without saved mail.
+**Found by** the tester of the core. After `etcdctl snapshot restore`, other software wrote 200 keys before any node looked. Two old copies then served a mailbox without saved mail.
 
 **Cause.** A restore showed only while the new raft log was shorter than the stored index.
 

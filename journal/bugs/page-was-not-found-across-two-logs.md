@@ -1,6 +1,6 @@
 # A lost page was not repaired, though the archive and a copy had all of it between them
 
-**Found by** the tester of failover and repair, in session 4. Two nodes died, and the third had lost a page whose last change was not archived yet. After the forced
+**Found by** the tester of failover and repair. Two nodes died, and the third had lost a page whose last change was not archived yet. After the forced
 activation that mailbox stayed offline, and `candor restore` failed. So it was if all copies lost a page before a new timeline's first page set had it, or after an outage of the archive that outlasted the ring.
 
 **Cause.** A search follows a page's changes back from the wanted version, and read only one timeline's log. Where the last changes lay in a later timeline, or only in the copy's ring, it could not begin.

@@ -1,7 +1,7 @@
 # A probe cut off a client on a slow line
 
 **What broke.** A client at 2 Mbit/s sent a large FETCH and a STORE together, twice. The second time its connection was closed in the middle of the message,
-and the STORE was not run. **Found** by the tester of mail clients, in session 3.
+and the STORE was not run. **Found** by the tester of mail clients.
 
 **Cause.** A destructive command that has waited for 2 s probes its client, who has 5 s to answer. The probe stood behind the rest of the download.
 And a probe left the socket without its bound of 128 KiB unsent, so that rest was megabytes the next time.

@@ -1,8 +1,8 @@
 # A recovering active waited for a page that it could not take
 
-**Found by** reading, in session 2. The active started with a pending page and an undecided tail, and its only running peer had diverged. The database waited for the third node.
+**Found by** reading. The active started with a pending page and an undecided tail, and its only running peer had diverged. The database waited for the third node.
 
-The tester of the core found a sibling in session 3: the second copy died between publishing and the first commit, and the active waited to read its pages.
+The tester of the core found a sibling: the second copy died between publishing and the first commit, and the active waited to read its pages.
 
 **Cause.** The diverged copy was kept, to supply the page. But a recovering copy reads and takes no page, and recovers only by a commit, which needs that node.
 

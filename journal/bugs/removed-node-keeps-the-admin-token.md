@@ -23,7 +23,7 @@ The tests are in `test_tokens.py`. Each failed before its fix.
 
 | How it showed, and who found it | Cause | Fix, and test |
 |---|---|---|
-| After a repeated `node add`, a node that was added in between refused the new token for good. Found by the tester of clients, in session 3 | Its config listed the first hash, and a config overrules the membership, so that tokens can be changed by hand | The membership says which token a new one follows. It counts wherever that one is listed, and so ends with it. `test_the_token_of_a_repeated_add_opens_a_node_that_was_added_in_between` |
+| After a repeated `node add`, a node that was added in between refused the new token for good. Found by the tester of clients | Its config listed the first hash, and a config overrules the membership, so that tokens can be changed by hand | The membership says which token a new one follows. It counts wherever that one is listed, and so ends with it. `test_the_token_of_a_repeated_add_opens_a_node_that_was_added_in_between` |
 | A node's token could repeat the `node add` of another, unseen, and get a token that outlasted its own removal. Suspected by the same tester, reproduced by the developer | Any repeat gave a token | Once the node has run, only the operator's token may repeat it. `test_a_node_gets_no_token_of_another_that_has_run` |
 | After a restart of `candor dev`, its nodes refused the token of a node on another machine. Suspected by the same tester. That node in turn refused those of the other added nodes: found by the developer, by reading | `dev` wrote new tokens for all added nodes, also one whose config it does not write | It keeps the tokens and hashes of the configs that it finds, unless the operator's token was changed. `test_dev_resumes_with_the_tokens_of_added_nodes_until_the_operators_is_changed` |
 

@@ -1,6 +1,6 @@
 # Repair did not read what was set aside
 
-**Found by** the developer, by scripts for the gaps in [two](diverged-copy-was-a-last-source.md) [fixes](supplied-page-was-not-read-back.md), in session 2. A diverged copy made way unread, or
+**Found by** the developer, by scripts for the gaps in [two](diverged-copy-was-a-last-source.md) [fixes](supplied-page-was-not-read-back.md). A diverged copy made way unread, or
 both other disks lost their caches after it had supplied a page. That mail was then only in `set-aside/`.
 
 **Cause.** Setting a copy aside ended its life as a source, and no moment for that is safe.
@@ -26,7 +26,7 @@ Expected to fail: `a_set_aside_copy_that_has_lost_its_root_supplies_its_pages`, 
 **The wrong page is new with this fix, which stays, since the old bug was worse.** That lost confirmed mail after a forcing and two lying disks. The new one needs the same, and also an active that went back with its memory,
 and two histories that changed the same page at the same position of the log. Without the fix that page would be lost instead.
 
-Session 4 looked for a proof that two copies share a history, by reading, and built none:
+A later try looked for a proof that two copies share a history, by reading, and built none:
 
 - Taking nothing from the epoch that a forcing cut off is safe, but most often that epoch has all the mail. It would bring the old bug back.
 - The log's hash at the fork proves it, but the running copy has recycled that log. The id of its next epoch covers the hash, and also a random number that is gone.

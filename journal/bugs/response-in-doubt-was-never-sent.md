@@ -1,6 +1,6 @@
 # A vacation response that was left in doubt was never sent
 
-**What broke.** A node died while a response waited for a slow relay. That sender then got none for the script's `:days`. **Found by** the tester of clients and connectors, in session 3.
+**What broke.** A node died while a response waited for a slow relay. That sender then got none for the script's `:days`. **Found by** the tester of clients and connectors.
 
 **Cause.** Only the same message could repeat a sending in doubt. But a message does not wait for its response, so it does not come again.
 

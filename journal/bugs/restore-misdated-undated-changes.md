@@ -1,7 +1,7 @@
 # A restore to an upgrade's downtime lacked mail, and did not say so
 
 **What broke.** 509fc70 took 20 messages and was stopped before it had uploaded them. After the upgrade, `restore --at` a time in between had none of them, with
-exit code 0. So it was if `[archive]` was taken out for a while. **Found** by the tester of the operator's tools, in session 3.
+exit code 0. So it was if `[archive]` was taken out for a while. **Found** by the tester of the operator's tools.
 
 **Cause.** Such records carry no time. They were dated by when the new process first saw them, which is only a bound.
 

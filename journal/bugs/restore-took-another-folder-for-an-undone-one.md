@@ -1,6 +1,6 @@
 # A restore took another folder for an undone one
 
-A forced activation undid "Contracts", and the user created "Rubbish". `user restore --at` put the contracts there. **Found by** the tester of the operator's tools, in session 3.
+A forced activation undid "Contracts", and the user created "Rubbish". `user restore --at` put the contracts there. **Found by** the tester of the operator's tools.
 
 **Cause.** A folder of the same id counted as the same one, renamed. A new timeline hands out the undone ids again. [The fix for accounts](undone-owner-had-the-next-ones-id.md) missed this.
 

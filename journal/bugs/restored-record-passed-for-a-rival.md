@@ -1,6 +1,6 @@
 # A restored record passed for a rival of the timeline that came from it
 
-**Found by** the tester of the late fixes to the core, in session 3. A database was forced on twice, the second time knowing of the first. etcd was restored to a time between, while the active ran on.
+**Found by** the tester of the late fixes to the core. A database was forced on twice, the second time knowing of the first. etcd was restored to a time between, while the active ran on.
 With all three nodes up, it waited: "it was forced on twice, with different copies".
 
 **Cause.** [The rule](earlier-forcing-outranked-a-later-one.md) took the record's timeline from the noted commit. But running nodes note the later timeline again, and a backup may be older than any note.

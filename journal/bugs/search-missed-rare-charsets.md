@@ -2,7 +2,7 @@
 
 **What broke.** Text labelled cp932, cp949, cp950, cp874, euc-cn, ISO-2022-JP-2, ISO-2022-KR, IBM437 or UTF-32 was not found, though Dovecot finds it.
 Nor was UTF-8 in an encoded word labelled `us-ascii`. And `SEARCH FROM` missed a name in an encoded word with a bare `,` or `:`, which RFC 2047 forbids.
-**Found by** the tester of clients and connectors, in session 4. A later check added uhc, euckr, eucjp, big-5, tis620, latin9 and ISO-2022-JP-3.
+**Found by** the tester of clients and connectors. A later check added uhc, euckr, eucjp, big-5, tis620, latin9 and ISO-2022-JP-3.
 
 **Causes.** The two libraries that decode do not know those labels, and unknown text is taken for UTF-8. The stored envelope has such a word in two halves.
 

@@ -1,7 +1,7 @@
 # A slow LDAP search wiped out newer word that the entry was gone
 
 **What broke.** A search that found the entry was answered only after a later one had found it gone. The node forgot that, so in a later outage of LDAP
-the removed user's app password worked there. **Found by** reading [the last fix](password-logins-did-not-note-a-gone-entry.md), and shown by the developer in session 4.
+the removed user's app password worked there. **Found by** reading [the last fix](password-logins-did-not-note-a-gone-entry.md), and shown by the developer.
 
 **Cause.** The last answer to arrive counted, not the last to be asked for.
 

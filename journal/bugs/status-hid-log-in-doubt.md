@@ -1,6 +1,6 @@
 # The status hid log that was in doubt
 
-**Found by** the second tester of the operator's tools, in session 3. The active died straight after a `250`, while etcd was down. 25 s later the status showed no lag
+**Found by** the second tester of the operator's tools. The active died straight after a `250`, while etcd was down. 25 s later the status showed no lag
 and no problem, and a restore lacked that message.
 
 **Cause.** The uploader sends only what it has applied, and measured the lag against that. It had not heard of the last commit, and without etcd no failover told it.

@@ -1,6 +1,6 @@
 # With two records of a database, nobody uploaded it
 
-**Found by** the tester of the operator's tools, in session 3. One node could not reach etcd, and then the active changed. Mail flowed, and a restore had none of the next 40 s.
+**Found by** the tester of the operator's tools. One node could not reach etcd, and then the active changed. Mail flowed, and a restore had none of the next 40 s.
 
 **Cause.** Each node picks the uploader by its own last record. By the new one it was the node that was cut off, and by that node's old one it was another.
 

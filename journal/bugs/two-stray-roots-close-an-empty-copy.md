@@ -7,7 +7,7 @@ No mail was lost, and no answer was wrong.
 log, map or page. That copy never opens again. It names another database, another `storage_secret` or another format.
 In these seeds the coordinator also had no published epoch, and the other two copies did not go on without the third.
 
-**Found by the simulator**, in session 3.
+**Found by the simulator**.
 
 **Cause.** `is_foreign_copy` takes a copy for another's if it has nothing of ours and more than one foreign root.
 [One stray root is salvaged](stray-root-closed-a-copy-for-good.md), and so are two beside any file of ours.

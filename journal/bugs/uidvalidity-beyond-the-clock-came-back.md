@@ -12,7 +12,7 @@ account that was migrated with a UIDVALIDITY far ahead of the clock.
 **Wrong guess.** 150d936 did this only in later timelines, and from 48 days on. So an account of the first timeline still fell, and one whose id was just ahead of the next epoch came back with the same value.
 It took such ids for a timeline's own. Found by the developer, by reading.
 
-**A gap,** found by the tester of upgrades, in session 3. An earlier release's `confirm-accounts` buried the epoch and named no timeline. That passed for an earlier timeline's id, so new accounts
+**A gap,** found by the tester of upgrades. An earlier release's `confirm-accounts` buried the epoch and named no timeline. That passed for an earlier timeline's id, so new accounts
 began beyond the clocks, and fell if a later forcing undid them. After such an id, up to 6 days above the epoch, accounts now begin 12 days above it: clear of what another timeline would have counted on from there.
 
 **Tests.** `a_new_timeline_raises_the_uid_validity_though_an_earlier_release_began_the_last`, `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`, `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`,

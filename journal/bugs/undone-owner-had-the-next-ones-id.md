@@ -11,7 +11,7 @@
 
 **Cost.** The graveyard's record of an address, which no earlier release has, is longer. After a restore without a known password, a second one from another timeline needs `--same-owner`.
 
-**Fixed in session 3.** An account was taken to have lived in every timeline since its own. If a second forced activation went back to the first owner's copies, the timeline between was not one of them.
+**Fixed.** An account was taken to have lived in every timeline since its own. If a second forced activation went back to the first owner's copies, the timeline between was not one of them.
 Now the restore asks the archive in which timeline the account was *created*, and goes by that and the id. A timeline's log is one line, so these name one account
 (`an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one`, `an_account_is_known_again_in_any_timeline_that_it_has_lived_in`).
 The guess that it would need the live database's line of timelines was wrong. No record changes, and that second restore needs no `--same-owner` any more, unless an earlier build made the first.

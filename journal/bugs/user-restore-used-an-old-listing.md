@@ -1,6 +1,6 @@
 # `user restore` said that a whole archive lacked pages
 
-**Found by** the tester of the operator's tools, in session 4. Within a second of another restore through the same node, while mail arrived, 5 of 20 failed with "the archive lacks 1 pages".
+**Found by** the tester of the operator's tools. Within a second of another restore through the same node, while mail arrived, 5 of 20 failed with "the archive lacks 1 pages".
 
 **Cause.** A snapshot learns its pages' versions from a fresh listing of the log, but looked for their records in one that was kept for up to 1 s.
 

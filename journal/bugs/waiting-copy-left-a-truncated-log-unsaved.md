@@ -2,7 +2,7 @@
 
 **What broke.** All nodes restarted while etcd was down, and `log` was truncated on each. A clean stop 12 s later lost all mail since the last checkpoint, though memory still had it.
 
-**Found by** the tester of the core, in session 3.
+**Found by** the tester of the core.
 
 **Cause.** The look at an idle copy only asked for a checkpoint, and a copy that is still recovering can make none. Only a write to the log had anything written again,
 and then not the records that the start had already applied.

@@ -1,6 +1,6 @@
 # One account's waiting mail took the memory of a message for several
 
-Behind a long change, deliveries filled their account's share of memory. A message that named it first waited 30 s, and its other recipients got `451` too. **Found by** the tester of clients and connectors, in session 3.
+Behind a long change, deliveries filled their account's share of memory. A message that named it first waited 30 s, and its other recipients got `451` too. **Found by** the tester of clients and connectors.
 
 **Cause.** A message counted against its first recipient's share, which that account's own mail may hold for 4 minutes.
 

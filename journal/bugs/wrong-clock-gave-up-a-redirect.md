@@ -1,11 +1,11 @@
 # A node's wrong wall clock decided about Sieve's mail
 
 **What breaks.** With one node's clock 5 hours off, a redirect that the relay puts off twice within a second is given up, and the message is kept in INBOX. With 25 hours, a vacation
-response goes twice. With 8 days, a repeated redirect goes unmarked. **Found by** the tester of clients and connectors, in session 4.
+response goes twice. With 8 days, a repeated redirect goes unmarked. **Found by** the tester of clients and connectors.
 
 **Cause.** The account's notes of what was sent are dated by the node that takes the message, and compared by the next.
 
-**Tried, and not kept,** in session 4. Where the model applies `NoteSending`, the time in `Begin` and `PutOff` was replaced with the active's, so that one clock dates all of an account's notes.
+**Tried, and not kept,**. Where the model applies `NoteSending`, the time in `Begin` and `PutOff` was replaced with the active's, so that one clock dates all of an account's notes.
 Then one node's wall clock was stepped between two tries of a message, both through the same node, which was not the active:
 
 | The clock of | As it is | With the attempt |
