@@ -36,4 +36,4 @@ It was not timed beside Dovecot's `lazy_expunge`.
 ## Not built
 
 A copy of the holds in etcd would outlive a forcing. It would not outlive a restore, which makes a new cluster, and every node would save every held address. So a hold is undone
-like any other change, `put-back` says so, and expiry waits until the accounts are confirmed.
+like any other change, `put-back` says so, and expiry and [`user delete`](bugs/four-gaps-in-holds-expiry-and-ids.md) wait until the accounts are confirmed.

@@ -17,4 +17,4 @@ until a database has skipped. The steps of a MULTIAPPEND do not know the count, 
 to a name that was used may raise that. Leaving it out would keep the id of a folder that a migration fills afresh, so such a folder now gets a new id. INBOX can't, and is never renamed, so its hash has the UIDVALIDITY.
 The first try at a new id deleted only the folder's record. The check of invariants found its empty sets of unseen UIDs left behind.
 
-One reuse is left. If a CREATE is among forgotten commits, the next folder gets its UIDVALIDITY, and so its MAILBOXID. That folder's UIDs skip, so an app sees a rename and expunges, and no wrong message.
+A CREATE may be among forgotten commits, so [folder ids skip too](bugs/four-gaps-in-holds-expiry-and-ids.md).

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from harness import events, mail
-from harness.archive import ArchiveCase
+from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase, FaultCase
 from harness.clock import YEAR, Clock
 from harness.cluster import CANDOR, address
@@ -76,8 +76,24 @@ class Holds(Retaining, ArchiveCase):
         self.assertRegex(self.run_ok("hold show", ANN), "(?s)is not held.*kept: 3")
         wait_until(lambda: self.cluster.command("hold list").returncode == 0, "a whole list")
         self.assertEqual([it.split()[0] for it in self.run_ok("hold list").splitlines()], self.users()[1:])
+        self.run_ok("database confirm-accounts", "--all")
         self.run_ok("user delete", ANN)
         self.assert_refused("no such account", "hold place", ANN)
+
+    def test_after_a_restore_to_before_a_hold_no_account_goes_until_the_accounts_are_confirmed(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        before = moment()
+        self.run_ok("user rename", ANN, "lee@example.org")
+        self.run_ok("hold place", "lee@example.org")
+        kept = [self.save_and_expunge("lee@example.org", "INBOX")]
+        self.assertEqual(kept_mail(self.cluster, self.folder, "lee@example.org"), kept)
+        self.assert_refused("under a legal hold", "user delete", "lee@example.org")
+        self.flush()
+        self.cluster = self.restore("restored", "--at", before)
+        self.assert_refused("confirm-accounts", "user delete", ANN)
+        self.run_ok("database confirm-accounts", "--all")
+        self.run_ok("user delete", ANN)
 
 
 class LostPage(Retaining, ClusterCase):
@@ -112,6 +128,7 @@ class Forced(Retaining, SetAsideCase):
             kept.append(self.save_and_expunge(ANN, "INBOX", 1_500_000))
 
         self.lose_and_force(work)
+        self.assert_refused("confirm-accounts", "user delete", ANN)
         self.assert_refused("hold place", "database put-back", 0, "--with-deleted")
         self.run_ok("hold place", ANN)
         for _ in range(2):

@@ -60,6 +60,7 @@ impl PlanOptions {
             bounds: history.bounds(),
             accept_data_loss: self.accept_data_loss,
             added_databases: growth.members.added_databases,
+            has_had_holds: growth.members.has_had_holds,
             left_empty: growth.empty,
         }))
     }

@@ -70,6 +70,7 @@ pub async fn plan(
     }
     let members = Membership {
         added_databases,
+        has_had_holds: history.has_had_holds().await?,
         ..Membership::default()
     };
     layout.added.learn(&members.added_databases);

@@ -54,6 +54,11 @@ pub enum ApiError {
     Coordinator(#[from] CoordinatorError),
     #[error("{0} exists already")]
     UserExists(Address),
+    #[error(
+        "a forcing or a restore may have undone a legal hold. Place any that `candor hold list` \
+         lacks, and run `candor database confirm-accounts`. Nothing was deleted"
+    )]
+    HoldInDoubt,
     #[error(transparent)]
     Name(#[from] crate::names::NameError),
     #[error(transparent)]
@@ -131,6 +136,7 @@ impl IntoResponse for ApiError {
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,
             Self::Move(_, MoveRefusal::NotRecorded) => StatusCode::SERVICE_UNAVAILABLE,
             Self::UserExists(_)
+            | Self::HoldInDoubt
             | Self::Move(..)
             | Self::TargetDown(_)
             | Self::TargetFull { .. }

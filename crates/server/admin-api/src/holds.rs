@@ -33,6 +33,34 @@ pub struct Holds {
 }
 
 impl Admin {
+    /// Leaves word where no forcing undoes it.
+    async fn note_first_hold(&self) -> Result<(), ApiError> {
+        if !self.overseer.membership().has_had_holds {
+            let note = |orders: &mut candor_cluster::Orders| {
+                orders.members.has_had_holds = true;
+                Ok(())
+            };
+            crate::fleet::give_order(self, note).await?;
+        }
+        Ok(())
+    }
+
+    /// Before an account is deleted.
+    pub(super) async fn require_no_undone_hold(&self, name: &Address) -> Result<(), ApiError> {
+        if !self.overseer.membership().has_had_holds {
+            return Ok(());
+        }
+        let account = self.first_address(name).await?;
+        match self
+            .service
+            .ask(&account, Operation::Query(Query::AccountsConfirmed))
+            .await
+        {
+            Err(Refusal::AccountsInDoubt) => Err(ApiError::HoldInDoubt),
+            answer => Ok(answer.map(drop)?),
+        }
+    }
+
     pub(super) fn require_retention_level(&self) -> Result<(), ApiError> {
         match self.host().level() >= RETENTION_LEVEL {
             true => Ok(()),
@@ -49,8 +77,22 @@ pub(super) async fn place(
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     admin.require_retention_level()?;
+    admin.note_first_hold().await?;
     let change = Change::Retention(RetentionChange::PlaceHold);
-    users::edit(&admin, operator, &address, change).await
+    users::edit(&admin, operator, &address, change).await?;
+    if let Some((history, runtime)) = admin.host().archive() {
+        let history = history.clone();
+        let noting = runtime.spawn(async move { history.note_legal_hold().await });
+        noting
+            .await
+            .map_err(|_| Refusal::Unavailable)?
+            .map_err(|why| {
+                ApiError::Archive(format!(
+                    "the hold is placed, but a restore would not know of it: {why}. Run this again"
+                ))
+            })?;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub(super) async fn release(

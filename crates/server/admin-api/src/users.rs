@@ -204,6 +204,7 @@ pub(super) async fn delete(
     Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
+    admin.require_no_undone_hold(&address.parse()?).await?;
     let result = edit_by_name(&admin, &operator, address.parse()?, Change::DeleteAccount).await;
     // An earlier try may have deleted it without hearing so.
     if let Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) = result {

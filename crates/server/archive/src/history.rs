@@ -159,6 +159,21 @@ impl History {
         Ok(damage(self.bucket().written_at(&note).await)?.is_ok())
     }
 
+    /// So that a restore to any time knows that it may undo one.
+    pub async fn note_legal_hold(&self) -> Result<()> {
+        self.check_label().await?;
+        (self.bucket().write(&self.note_of_holds(), "\n".into())).await?;
+        Ok(())
+    }
+
+    pub async fn has_had_holds(&self) -> Result<bool> {
+        Ok(damage(self.bucket().written_at(&self.note_of_holds()).await)?.is_ok())
+    }
+
+    fn note_of_holds(&self) -> String {
+        self.sighting("legal-hold")
+    }
+
     fn sighting(&self, other: &str) -> String {
         format!("{}/saw/{other}", self.description().name())
     }

@@ -36,6 +36,9 @@ pub struct Membership {
     /// Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expiry: Option<ExpiryOrder>,
+    /// Level 4. Then a forcing or a restore may have undone a legal hold.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_had_holds: bool,
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
@@ -128,6 +131,8 @@ impl Membership {
         self.growth_order = self.growth_order.max(other.growth_order);
         has_later_order |= other.expiry > self.expiry;
         self.expiry = self.expiry.max(other.expiry);
+        has_later_order |= other.has_had_holds && !self.has_had_holds;
+        self.has_had_holds |= other.has_had_holds;
         for (&node, &changes) in &other.drain_changes {
             let own = self.drain_changes.entry(node).or_default();
             has_later_order |= changes > *own;
@@ -161,6 +166,7 @@ impl Membership {
             && self.default_folders.is_none()
             && self.drain_changes.is_empty()
             && self.expiry.is_none()
+            && !self.has_had_holds
             && self.named_tokens.is_empty()
             && self.rebalance_changes.is_none()
     }

@@ -29,6 +29,8 @@ pub struct RestorePlan {
     pub added_databases: Vec<AddedDatabase>,
     /// Those of them that did not exist yet at that time.
     pub left_empty: BTreeSet<DatabaseId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_had_holds: bool,
 }
 
 impl RestorePlan {

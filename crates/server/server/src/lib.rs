@@ -227,8 +227,12 @@ fn restore_source(
     };
     layout.added.learn(&plan.added_databases);
     let mut members = DataFolder::load_members(&config.data_dir);
-    if members.added_databases.len() < plan.added_databases.len() {
-        members.added_databases = plan.added_databases;
+    let planned = candor_cluster::Membership {
+        added_databases: plan.added_databases,
+        has_had_holds: plan.has_had_holds,
+        ..Default::default()
+    };
+    if members.merge(&planned) {
         DataFolder::save_members(&config.data_dir, &members)
             .with_context(|| format!("cannot write to {}", config.data_dir.display()))?;
     }

@@ -25,7 +25,7 @@ pub(crate) struct Mailbox<'a> {
     pub skips: u64,
     /// What the entries that a change adds get as their time of saving.
     pub saving_unix_seconds: u64,
-    /// For the messages that a change stores: see [`Entry::id_salt`].
+    /// The count of skips that new folders' ids heed, and that new messages get as [`Entry::id_salt`].
     pub id_salt: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,

@@ -77,7 +77,7 @@ pub enum Step {
     /// `Appended`, to an open folder and under a new UID. Unlike the others, it adds again if repeated.
     PutBack { folder: String, message: NewMessage },
     /// `Done`. Returns hidden messages to their folders, which are made if need be, under new UIDs.
-    /// Those that are not hidden are passed over.
+    /// Those that are not hidden, or that a legal hold has kept, are passed over.
     Unhide(Vec<HiddenId>),
 }
 

@@ -47,6 +47,7 @@ impl Listing {
             last_stored: StoredId(0),
             has_long_change: false,
             last_login_day: 0,
+            folder_skips: self.first_skips,
         };
         for folder in &self.default_folders {
             header.last_folder = id_after(header.last_folder)?;

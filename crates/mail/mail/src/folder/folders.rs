@@ -127,6 +127,7 @@ impl Mailbox<'_> {
     pub fn renew_folder_id(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<FolderId> {
         let mut named = self.named(pages, name)?.ok_or(Refusal::NoSuchFolder)?;
         if named.id != self.inbox && level::allows(pages, OBJECT_IDS_LEVEL)? {
+            self.skip_folder_ids(pages)?;
             // Only its state and some empty sets are left, and none of those spills.
             for range in keys::records_of(named.id) {
                 _ = self.tree()?.delete_range(pages, range, usize::MAX)?;

@@ -125,6 +125,7 @@ impl Mailbox<'_> {
 
     pub fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
         let tree = self.ensure_tree(pages)?;
+        self.skip_folder_ids(pages)?;
         let before = self.header.folders;
         self.header.folders.add(NameList::Folders, name)?;
         disk_space::require_for_names(pages, before, self.header.folders)?;

@@ -46,6 +46,7 @@ impl Listing {
             summaries: _,
             legal_hold: _,
             oldest_arrivals: _,
+            first_skips: _,
             is_partial: _,
             alias: _,
             default_folders: _,

@@ -39,6 +39,7 @@ impl Mailbox<'_> {
         if (to.strip_prefix(&from)).is_some_and(|rest| rest.starts_with(SEPARATOR)) {
             return Err(Stop::invalid("a folder can't be moved into itself"));
         }
+        self.skip_folder_ids(pages)?;
         let (renaming, before) = (Renaming { from, to }, self.header.folders);
         let family = NameList::Folders.family(&renaming.from);
         for key in records::keys(pages, self.tree()?, family, MAX_NAMES as usize)? {

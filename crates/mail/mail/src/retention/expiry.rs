@@ -42,9 +42,14 @@ fn has_passed((start, period): (u64, u64), now: u64) -> bool {
 }
 
 impl Arrivals {
-    fn take(&mut self, folder: &FolderState) -> Vec<Watermark> {
-        let own = (folder.id, folder.origin.map(|it| it.transfer));
-        let found = (self.folders.iter_mut()).find(|it| (it.folder, it.transfer) == own);
+    fn take(&mut self, folder: &FolderState, uses: Uses) -> Vec<Watermark> {
+        let own = (
+            folder.id,
+            folder.origin.map(|it| it.transfer),
+            uses == Uses::JUNK,
+        );
+        let found =
+            (self.folders.iter_mut()).find(|it| (it.folder, it.transfer, it.is_junk) == own);
         found.map_or_else(Vec::new, |it| std::mem::take(&mut it.watermarks))
     }
 }
@@ -100,7 +105,7 @@ impl Mailbox<'_> {
             let Some(first) = self.first_marked(pages, &folder, Mark::Present)? else {
                 continue;
             };
-            let mut watermarks = before.take(&folder);
+            let mut watermarks = before.take(&folder, uses);
             watermarks.retain(|it| it.uid_next > first);
             if watermarks
                 .last()
@@ -123,6 +128,7 @@ impl Mailbox<'_> {
                 folder: folder.id,
                 transfer: folder.origin.map(|it| it.transfer),
                 watermarks,
+                is_junk: uses == Uses::JUNK,
             });
         }
         match after.folders.is_empty() {
@@ -148,7 +154,8 @@ impl Mailbox<'_> {
         }
         let (folder, name) = (self.folder_named(pages, name)?, canonical_name(name));
         let found = (self.expiring_folders(pages)?.into_iter()).find(|it| it.0 == name);
-        let period = found.and_then(|(_, uses, _)| sweep.rule.seconds_for(uses));
+        let uses = found.map_or(Uses::NONE, |it| it.1);
+        let period = sweep.rule.seconds_for(uses);
         // A migration's next pass refuses a folder that has changed here.
         let is_mirror =
             (self.transferred(pages, &folder)?).is_some_and(|it| !it.is_cut_over && !it.is_changed);
@@ -157,7 +164,7 @@ impl Mailbox<'_> {
         };
         let served_seconds = self.served_seconds(pages, now)?;
         let arrivals: Option<Arrivals> = records::get(pages, self.tree()?, keys::ARRIVALS)?;
-        let watermarks = arrivals.unwrap_or_default().take(&folder);
+        let watermarks = arrivals.unwrap_or_default().take(&folder, uses);
         let due = watermarks.iter().take_while(|it| {
             has_passed((it.unix_seconds, period), sweep.unix_seconds)
                 && has_passed((it.served_seconds, period), served_seconds)

@@ -45,6 +45,8 @@ record! {
         9 => has_long_change: bool,
         /// In days since 1970.
         15 => last_login_day: u32,
+        /// Level 4. The count of skips that `last_folder` has heeded.
+        42 => folder_skips: u64,
     }
 
     /// The size of a list of names.

@@ -32,6 +32,8 @@ record! {
         2 => transfer: Option<TransferId>,
         /// In ascending order of UID.
         3 => watermarks: Vec<Watermark>,
+        /// Otherwise it was Trash. Time spent as the one does not count for the other.
+        4 => is_junk: bool,
     }
 
     /// The folder's messages below this UID were saved by then, on both clocks.

@@ -40,6 +40,8 @@ record! {
         /// These two are of level 4. See `retention`.
         40 => legal_hold: Option<super::LegalHold>,
         41 => oldest_arrivals: Option<super::OldestArrivals>,
+        /// Level 4. The count of skips when it was created.
+        42 => first_skips: u64,
     }
 
     /// Level 3. How far the conversion of the mailboxes has got.

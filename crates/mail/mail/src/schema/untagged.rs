@@ -162,7 +162,7 @@ layouts! {
             inbox: FolderId(inbox),
             summaries: None,
             legal_hold: None,
-            oldest_arrivals: None,
+            oldest_arrivals: None, first_skips: 0,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             timeline: Epoch(from.take()?),
@@ -223,7 +223,7 @@ layouts! {
         last_folder: FolderId(from.take()?),
         last_stored: StoredId(from.take()?),
         has_long_change: from.take()?,
-        last_login_day: 0,
+        last_login_day: 0, folder_skips: 0,
     };
     Named = |from| Self { id: FolderId(from.take()?), uses: Uses(from.take()?) };
     FolderState = |from| Self {

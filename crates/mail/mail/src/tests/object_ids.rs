@@ -35,9 +35,9 @@ impl Lone {
 #[test]
 fn ids_outlast_copies_renames_a_skip_a_move_to_another_database_and_this_release() {
     let ((mut lone, inbox), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    lone.must(ANN, create_folder("a"));
     lone.skips = 1;
     let emails = lone.save_three();
-    lone.must(ANN, create_folder("a"));
     let (folder, validity) = (lone.folder_object_id("a"), lone.validity("a"));
     lone.skips = 2;
     for change in [
@@ -104,6 +104,23 @@ fn a_folder_that_a_transfer_fills_afresh_gets_another_id() {
         let folder = lone.begin(SECOND, name, KEPT).unwrap();
         lone.step(SECOND, finish(folder, 1, 1)).unwrap();
         assert_ne!(lone.folder_object_id(name), before);
+        lone.read(|pages| crate::invariants::check(pages, Leaks::Forbidden))
+            .unwrap();
+    }
+}
+
+#[test]
+fn no_folder_gets_the_id_or_the_uidvalidity_of_one_that_was_forgotten() {
+    let (mut ids, mut validities) = (BTreeSet::new(), BTreeSet::new());
+    for skips in 0..3 {
+        let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+        lone.skips = skips;
+        for name in (0..100).map(|it| format!("{skips}-{it}")) {
+            lone.must(ANN, create_folder(&name));
+            assert!(ids.insert(lone.folder_object_id(&name)), "{name}");
+            assert!(validities.insert(lone.open(ANN, &name).folder.uid_validity.0));
+        }
+        assert!(validities.last() < Some(&(inbox.0 + 400)));
         lone.read(|pages| crate::invariants::check(pages, Leaks::Forbidden))
             .unwrap();
     }

@@ -283,3 +283,27 @@ fn below_level_4_nothing_of_it_is_stored() {
         assert!(matches!(refused, Err(Refusal::Invalid(why)) if why.contains("upgrade finish")));
     }
 }
+
+#[test]
+fn trash_that_is_renamed_to_junk_gets_a_whole_period() {
+    let mut lone = Lone::with_folders(&[("Trash", Uses::NONE)]);
+    assert_eq!([0, 5].map(|days| lone.sweep_after(days).len()), [0, 0]);
+    lone.must(ANN, rename("Trash", "Junk"));
+    assert_eq!(
+        [0, 3, 1].map(|days| lone.sweep_after(days).len()),
+        [0, 0, 1]
+    );
+}
+
+/// An earlier release's `user unhide` asks for all that is listed.
+#[test]
+fn kept_mail_returns_to_no_folder() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, hold());
+    lone.must(ANN, append(message(20)));
+    lone.expunge(ANN, inbox, set(EVERY));
+    let kept = lone.all_hidden(ANN);
+    lone.step(FIRST, Step::Unhide(vec![kept[0].id])).unwrap();
+    assert_eq!(lone.open(ANN, INBOX).folder.messages, 0);
+    assert_eq!(lone.all_hidden(ANN), kept);
+}

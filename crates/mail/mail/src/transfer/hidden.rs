@@ -145,7 +145,8 @@ impl Mailbox<'_> {
 
     /// Under a new UID, since apps have been told that the old one is gone.
     pub fn unhide(&mut self, pages: &mut dyn WritePages, id: HiddenId) -> Result<()> {
-        let Some(Hidden { folder, mut entry }) = self.hidden(pages, id)? else {
+        let hidden = self.hidden(pages, id)?.filter(|_| !id.is_kept_by_hold());
+        let Some(Hidden { folder, mut entry }) = hidden else {
             return Ok(());
         };
         if self.named(pages, &folder)?.is_none() {
