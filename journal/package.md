@@ -39,6 +39,8 @@ A message was traced from Postfix's log to its UID. One was expunged through HAP
 | Postfix took mail for unknown addresses, and bounced it | [Recipient lookups](recipient-lookups.md), whose steps were followed too. `reject_unverified_recipient` worked too, but delayed a first message by 3 s |
 | The alert rules were under `/usr/share/doc`, which slim systems leave out | `/usr/share/candor/monitoring` |
 
-**The unit has not run under systemd**, which would have had to write to the machine's own control groups. Its commands ran as `candor`, with its capabilities
-and `no_new_privs`. Under `strace`, a node made 88 kinds of system call from its start to its stop, with mail, an archive and a verify, and `@system-service` has them all.
-The rest of its sandbox is untried, as are the `systemctl` steps, dm-crypt and the firewall. To save room, `log_mib` was 32 and `cache_mib` 128.
+There the unit's commands ran by hand as `candor`, since systemd would have written to the machine's own control groups. To save room, `log_mib` was 32 and `cache_mib` 128.
+
+**Under systemd.** Later the package was installed in an emulated Debian 12 machine without a network. Three nodes ran from copies of the unit, on dm-crypt as
+tls.md describes, with IMAPS on port 993. They had io_uring, only their two capabilities, and the filter of system calls. Mail was saved and read. systemd restarted a
+node after SIGKILL, and `systemctl stop` took 0.8 s. `systemd-analyze security` gave an exposure of 1.8. The firewall, and the `systemctl` steps for etcd, HAProxy and Postfix, are untried.
