@@ -47,6 +47,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [A restored coordinator](a-restored-coordinator.md) | How a restore is noticed |
 | [Vouching for etcd](the-nodes-vouch-for-etcd.md) | A quorum of the nodes remembers each claim |
 | [What the nodes confirmed](what-the-nodes-confirmed.md) | An activation that no running copy vouches for asks them |
+| [A replaced disk as a witness](only-named-folders-are-witnesses.md) | Only a folder that the record names counts |
 | [Which etcd](which-etcd.md) | The cluster that most servers are in |
 | [A node's key](who-may-speak-for-a-node.md) | Links are proven by it |
 | [The time](agreed-time.md) | Two clocks must agree |
@@ -111,7 +112,12 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [POP3](pop3.md) | Each RETR is a confirmed read, and pipelined ones share a call |
 | [Sieve's extensions](sieve-extensions.md) | Those that webmail writes, within the old bounds |
 | [Postfix's lookups](recipient-lookups.md) | They share RCPT's code |
-| [PREVIEW, SAVEDATE and COMPRESS](imap-extensions.md) | Built with nothing new stored. OBJECTID is not |
+| [PREVIEW, SAVEDATE and COMPRESS](imap-extensions.md) | Built with nothing new stored |
+| [OBJECTID](object-ids.md) | Ids outlast moves and failovers, and change with a forcing or a restore |
+| [Legal holds](legal-holds.md) | Deleted mail is hidden in its own account |
+| [Expiry](expiry.md) | By watermarks, when the agreed time and the time served both allow |
+| [Aliases and renames](aliases-and-renames.md) | A record at the alias's address. A rename moves no mail |
+| [Default folders](default-folders.md) | They take no page until the first change |
 | [What Dovecot takes](what-dovecot-takes.md) | Taken where the meaning is plain |
 
 ## Load and cost
@@ -121,6 +127,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Overload](overload.md) | "Try again" is said early |
 | [Fair shares](fair-shares.md) | A rate for each account |
 | [Threads](one-thread-has-the-floor.md) | One has the floor |
+| [How many threads](two-threads.md) | Two did more than eight |
 | [A node's copies](taking-turns.md) | They take turns |
 | [The cost of a command](cost-of-a-command.md) | One call and one write |
 | [The first version](first-version.md), [the baseline](baseline.md) | Where speed began |
