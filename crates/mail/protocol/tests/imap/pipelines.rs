@@ -119,8 +119,8 @@ async fn a_run_takes_few_calls() {
         let answers = pipelined(&mut client, &numbered(200, command)).await;
         for (place, code) in numbered(200, code).iter().enumerate() {
             let code = code.replace('@', &(uids_before + place + 1).to_string());
-            let last_line = answers[place].lines().last().unwrap();
-            assert_eq!(last_line, format!("a OK {code}Done"), "{command}");
+            let last_line = answers[place].split_inclusive('\n').next_back().unwrap();
+            assert_eq!(last_line, format!("a OK {code}Done\r\n"), "{command}");
         }
         assert_eq!(world.take_calls().len(), calls, "{command}");
     }
