@@ -225,8 +225,10 @@ impl Doors {
             }));
         }
 
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let settings = Arc::new(imap::Settings {
             max_message_bytes,
+            searches: imap::SearchBudget::for_runtime(threads),
             requires_tls: !security.allow_cleartext_passwords,
             shedding: shutdown.imap.clone(),
             ..Default::default()

@@ -18,7 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 /// About the longest that work waits behind other work while there is a thread to spare. A delivery
 /// meets it a dozen times. Less costs more processor time: journal/the-healthy-tail.md has the curve.
 const JOIN_IN_AFTER: Duration = Duration::from_micros(200);
-/// Each thread keeps memory of its own, and a full server's mail needs less than one. Long searches,
+/// Each thread keeps memory of its own, and a full server's mail needs less than one. Long scripts,
 /// handshakes and hashes have other threads. Eight did less work than two: journal/two-threads.md.
 const MAX_THREADS: usize = 2;
 /// While a thread stands by, work from outside the runtime waits for the next packet. With fewer

@@ -1,4 +1,4 @@
-//! Shares a node's threads and memory between searches, and keeps most of both for other work.
+//! Shares a node's threads and memory between searches, and keeps room in both for other work.
 //! LIST counts as a search, of names.
 //!
 //! A search runs in short stretches. The first few are free, so that an ordinary search waits for
@@ -70,6 +70,12 @@ impl SearchBudget {
         }
     }
 
+    /// With more turns than the runtime has `threads`, other work would queue behind several stretches.
+    pub fn for_runtime(threads: usize) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::new(threads.min(cores / 4), 96 << 20)
+    }
+
     fn share_of(&self, account: &Address) -> Arc<Share> {
         let bytes = COMMANDS_OF_AN_ACCOUNT * self.command_bytes;
         self.accounts.get_or_make(account, || Share::new(1, bytes))
@@ -78,8 +84,7 @@ impl SearchBudget {
 
 impl Default for SearchBudget {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::new(cores / 4, 96 << 20)
+        Self::for_runtime(usize::MAX)
     }
 }
 
@@ -274,6 +279,12 @@ mod tests {
         assert!(gets_a_turn(&mut long_search(&budget, &other).await).await);
         let starved = long_search(&budget, &one).await.next_stretch().await;
         assert!(matches!(starved, Err(Failure::No("LIMIT", _))));
+    }
+
+    #[test]
+    fn there_are_no_more_turns_than_threads() {
+        let turns = SearchBudget::for_runtime(1).node.turns;
+        assert_eq!(turns.available_permits(), 1);
     }
 
     #[test]
