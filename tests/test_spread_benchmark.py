@@ -36,7 +36,7 @@ class Spread(ClusterCase):
     def drive(self, manifest, share, start_at, **options):
         return self.launch(
             *(BENCH, "spread", "drive", "--cluster", manifest, "--share", share, "--shares", 2),
-            *("--start-at", start_at, "--seconds", 5, "--group", "second=2", "--rate", 100, "--then", "4=0"),
+            *("--start-at", start_at, "--seconds", 6, "--group", "second=2", "--rate", 100, "--then", "5=0"),
             *("--users", USERS, "--idlers", IDLERS, "--record", self.folder / f"{share}.json"),
             **options,
         )
