@@ -256,3 +256,17 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_tails` kills whichever node is active | Checked by another: it had gone from three kills to two, and has three again |
 | The POP3 client records a QUIT that was cut off with its real error | Checked by another: right, and as strict |
 | The POP3 client's listings say that they cannot show `\Deleted` | `test_features_under_faults` reported "wrong flags": amid another session's QUIT, IMAP showed the flag, and then POP3 "showed" none. POP3 has no flags, so the client had made that up. Presence, order and all other flags are checked as before. Checked by another, who replayed the record: as strict |
+| `vacation_answers_only_personal_mail_from_people` expects 604,800 seconds, not 7 days | No fault test. Checked by another: the same time, so as strict |
+| Two tests of cold damage wrap the log first | [The read-back came before the scrubber](bugs/read-back-came-before-the-scrubber.md). Checked by another: stricter, since it can no longer do the scrubber's work |
+| `Writes.lose_on` also empties the caches first, and spoils all copies at once | A read-back in between could repair. Checked by another: the same damage and assertions |
+| Tests of `test_sources` and `test_tools` read through `read_copy`, which makes the damaged copy the active again | Checked by another: as strict. Every read must be served and right, and the old tests did not forbid a move either |
+| The three tests of returned space pause the coordinator while they wait for an erasure | A new active puts that off, as the manual says. Checked by another: the same limits, but **narrower.** They no longer fail if the erasure itself moves the active. Not mended |
+| `a_run_takes_few_calls` demands each answer's exact last line | No fault test. Checked by another: stricter, but it had stopped demanding the CRLF. That is mended |
+| The suite gives the property tests one seed | None had failed. Checked by another: a run has as many cases, but **further runs try no new ones** |
+| The drivers of `test_spread_benchmark` rest in their last second | Checked by another: that took a fifth of the load away. They have five seconds of it again |
+| The benchmark asks for an inbox's first UID, and no longer demands 1 | UIDs skip after a cold start. Checked by another: a lost first message still fails the count |
+| `test_members`, `test_roles`, `test_runner`, `test_restoring_while_growing`, `test_features_under_faults`, the plain model of a mailbox and the test of SELECT gained checks or load | Checked by another: none lost any |
+| `test_aliases.Renames` waits until the account is available, and compares the API's answers, not those of `user show` | No fault test. Checked by another: the same equality, but not of what the command prints |
+| The simulator counts a disk as harmed until the record names its new folder, after `cluster` seed 29 hung | Two new folders are a documented wait. Checked by another: right, but **narrower.** Random runs have no second harm in that window |
+| The simulator shows the watch among three nodes once a folder is new or unnamed | Checked by another: no assertion is weaker. It does not model how the host hands the watch over, and so missed a fault of `vouch`. A black-box test covers that |
+| The model `deposed_active` is rewritten, without `with_one_acker_a_restart_loses_mail` and `two_rules_back_up_the_promise` | They tested a loss that is fixed, and two deleted rules. Checked by another: stricter on the whole, but **only the simulator now has unanswered swaps and a superseded active's promise.** Dropping one guard with its mutation opened a loss among five nodes, which is fixed |

@@ -469,3 +469,27 @@ The records bear on 1 to 5, 11 to 15, 18 to 21, 23, 24, 32, 37, 38, 66, 97, 99, 
 | 102 | The end of an expunged message can stay five minutes longer | Yes. Mail takes less room |
 | 7 | One page that no source has can cost the ends of 64 messages, and one leaf those in about 250 pages | The same |
 | 33 | Two forcings that etcd has forgotten, and an active that loses its role beside a new folder, wait for an operator | Yes. Going on could set the later mail aside |
+
+## Check 9
+
+The list now has 150 promises. This check ran in a release build of c53f2f17 without LTO, on one overloaded machine. Each roll began on the real ec6ae22c.
+**Later commits were not checked**, among them two fixes of failover: 9b4649eb and b364f676.
+
+| What ran | Result |
+|---|---|
+| Four soaks of a minute, from seed 10822581 | 108 faults, 143,675 requests, no violation. The longest outage was 9.6 s, and 0.8 s with one faulty node |
+| 15 tests on seed 10822591: features, mail, growth, vouching and aliases under faults, `test_retention`, and the six-node roll | 172,149 requests, no violation and no untrue event. The roll's longest wait was 0.68 s |
+
+All 83 messages of the held account were kept, 28 of them by expiry.
+
+Reading the router's early refusal (c53f2f17) found no `NO` for a change that was or will be made. It needs every sending to have been answered as not run, and an overtaken one leaves no job behind.
+
+The records bear on 1 to 5, 11 to 15, 18 to 21, 23, 24, 32, 37, 38, 97, 99, 113, 120, 123, 125, 126, 132, 136, 137, 142, 144 and 147 to 149. They do not bear on 143, 145, 146 or 150.
+
+**Weaker than at 3e239de9:**
+
+| # | What changed | Do users gain? |
+|--:|---|---|
+| 33 | With one of three nodes down and another emptied, a database waits for an operator if the third has restarted or lost etcd | Yes. Going on could lose mail, if etcd had gone back unseen |
+| 17 | Vouching is now named among the acts that change a UIDVALIDITY | No. The list admits more |
+| 133 | It holds only once `token revoke` has succeeded | No. The list admits more |
