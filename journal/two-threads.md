@@ -21,6 +21,16 @@ The likely reason: on a saturated node the holder seldom runs out of work, so on
 
 **The price.** Sessions, links and copies have two cores between them. Two long turns at once hold up all other work of the node.
 
+Long searches run there too, and still had turns for a quarter of the cores. They now have one for each thread. These are runs of 4 s on an overloaded machine, while eight accounts search bodies:
+
+| | Searches done | A neighbour's median delivery, ms (2 to 3 without them) |
+|---|--:|--:|
+| Eight threads, eight turns | 121 | 7.4 |
+| Two threads, eight turns | 39, 32 | 10.4, 10.4 |
+| **Two threads, two turns** | 40, 35 | 5.1, 5.1 |
+
+Two accounts that sorted 131,072 messages, or saved and fetched one of 600,000 parts, kept no delivery waiting over 20 ms. No active moved.
+
 **Wrong guess.** That threads joined in mostly because a sleeping holder looked like a busy one. That is the third row.
 
 **Not built.**
