@@ -1,11 +1,14 @@
 //! `candor status`.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use candor_admin_api::doubt::AccountsInDoubt;
 use candor_admin_api::overview::{
-    CoordinatorState, NodeRow, NodeState, Overview, Severity, Supplement, Verdict,
+    CoordinatorState, NodeRow, NodeState, Overview, ProblemKind, Severity, Supplement, Verdict,
 };
 use candor_admin_api::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus};
 use candor_process::{complain, say};
@@ -18,6 +21,16 @@ use super::words::{count, name_nodes, table};
 const MAX_NODES_NAMED: usize = 12;
 const PROBLEMS_SHOWN_OF_A_KIND: usize = 8;
 const NOTES_SHOWN_OF_A_KIND: usize = 3;
+const SHOWN_OF_A_KIND_IN_BRIEF: usize = 2;
+const SCREEN_LINES: usize = 24;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Detail {
+    All,
+    Usual,
+    /// For a large fleet whose usual status overflows a screen.
+    Brief,
+}
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -97,6 +110,17 @@ async fn read_overview(client: &Client) -> anyhow::Result<Overview> {
 }
 
 pub fn render(overview: &Overview, shows_all: bool) -> String {
+    if shows_all {
+        return render_with(overview, Detail::All);
+    }
+    let usual = render_with(overview, Detail::Usual);
+    if overview.nodes.len() > MAX_NODES_NAMED && usual.lines().count() > SCREEN_LINES {
+        return render_with(overview, Detail::Brief);
+    }
+    usual
+}
+
+fn render_with(overview: &Overview, detail: Detail) -> String {
     let verdict = match overview.verdict {
         Verdict::Ok => "OK",
         Verdict::Attention => "ATTENTION",
@@ -122,7 +146,7 @@ pub fn render(overview: &Overview, shows_all: bool) -> String {
         format!("Coordinator: {coordinator}"),
         versions(overview),
     ];
-    let mut parts = vec![head.join("\n"), problems(overview, shows_all).join("\n")];
+    let mut parts = vec![head.join("\n"), problems(overview, detail).join("\n")];
     if !overview.worst_databases.is_empty() {
         let header = [
             "DATABASE",
@@ -133,9 +157,14 @@ pub fn render(overview: &Overview, shows_all: bool) -> String {
             "BAD PAGES",
             "REPAIRED",
         ];
-        let mut text = table(header, overview.worst_databases.iter().map(row));
+        let mut rows = Vec::from_iter(overview.worst_databases.iter().map(row));
+        if detail == Detail::Brief {
+            rows.truncate(SHOWN_OF_A_KIND_IN_BRIEF);
+        }
+        let listed = rows.len();
+        let mut text = table(header, rows);
         let unwell = databases.total - databases.healthy;
-        if let rest @ 1.. = unwell.saturating_sub(overview.worst_databases.len()) {
+        if let rest @ 1.. = unwell.saturating_sub(listed) {
             text += &format!("\nand {rest} more: see --all");
         }
         parts.push(text);
@@ -191,11 +220,13 @@ fn versions(overview: &Overview) -> String {
 }
 
 /// All that concerns one disk stands under its name, at the place of its worst problem.
-fn problems(overview: &Overview, shows_all: bool) -> Vec<String> {
+fn problems(overview: &Overview, detail: Detail) -> Vec<String> {
     let (mut entries, mut disks, mut shown) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     for problem in &overview.problems {
         let limit = match problem.severity {
-            _ if shows_all => usize::MAX,
+            _ if detail == Detail::All => usize::MAX,
+            Severity::Attention if detail == Detail::Brief => SHOWN_OF_A_KIND_IN_BRIEF,
+            Severity::Note if detail == Detail::Brief && problem.disk.is_some() => 0,
             Severity::Note if overview.nodes.len() > MAX_NODES_NAMED => NOTES_SHOWN_OF_A_KIND,
             _ => PROBLEMS_SHOWN_OF_A_KIND,
         };
@@ -204,6 +235,11 @@ fn problems(overview: &Overview, shows_all: bool) -> Vec<String> {
             continue;
         }
         *of_its_kind += 1;
+        if problem.kind == ProblemKind::LastResort && overview.nodes.len() > MAX_NODES_NAMED {
+            // The advice is wider than a screen, so its command begins a line.
+            entries.push(problem.text.replacen(" `", "\n  `", 1));
+            continue;
+        }
         let Some((name, sentence)) = problem.disk.and(problem.text.split_once(": ")) else {
             entries.push(problem.text.clone());
             continue;
