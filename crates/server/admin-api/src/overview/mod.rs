@@ -5,6 +5,7 @@ mod databases;
 mod disks;
 mod nodes;
 mod problem;
+mod second_look;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::events::troubles::NodeTroubles;
 use crate::fleet::MoveUnderWay;
 use crate::quarantine::Quarantine;
-use crate::status::{ClusterStatus, DatabaseState, DatabaseStatus, Survey};
+use crate::status::{ClusterStatus, CopyState, DatabaseState, DatabaseStatus, Survey};
 use crate::words::count;
 use crate::{Admin, archive, doubt};
 
@@ -91,6 +92,7 @@ impl Admin {
             (host.assignment(id)).is_none_or(|it| it.epoch.starts_timeline(Epoch(0)))
         };
         let forced = Vec::from_iter(host.layout().database_ids().filter(may_be_in_doubt));
+        let deadline = tokio::time::Instant::now() + ANSWER_TIMEOUT;
         let (survey, archive, doubt, troubles) = tokio::join!(
             Survey::take_within(host, &nodes, ANSWER_TIMEOUT),
             archive::status_within(host, ANSWER_TIMEOUT),
@@ -106,7 +108,8 @@ impl Admin {
             growth: orders.growing_to.map(|to| GrowthOverview { to, problem }),
             troubles,
         };
-        let status = self.conclude(&survey);
+        let mut status = self.conclude(&survey);
+        second_look::look_again(host, &mut status.databases, deadline).await;
         Overview::new(ClusterStatus { archive, ..status }, supplement)
     }
 }
@@ -182,7 +185,10 @@ fn is_online(database: &DatabaseStatus) -> bool {
 fn worst(mut databases: Vec<DatabaseStatus>) -> Vec<DatabaseStatus> {
     if databases.len() > MAX_DATABASE_ROWS {
         databases.retain(|it| !it.is_healthy());
-        databases.sort_by_key(is_online);
+        databases.sort_by_key(|it| {
+            let healthy = it.copies.iter().filter(|it| it.state == CopyState::Healthy);
+            (is_online(it), healthy.count())
+        });
         databases.truncate(MAX_DATABASE_ROWS);
     }
     databases

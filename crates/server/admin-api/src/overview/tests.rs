@@ -104,3 +104,30 @@ fn it_stays_small_when_every_database_is_offline() {
     );
     assert_eq!(overview.problem_counts[&ProblemKind::DatabaseOffline], 2400);
 }
+
+#[test]
+fn only_a_database_that_is_offline_at_both_looks_is_critical() {
+    let verdict = |second: DatabaseState| {
+        let overview = after(|status| {
+            let mut later = healthy_fleet();
+            later.databases[7].state = second;
+            let later = std::cell::Cell::new(Some(later.databases.swap_remove(7)));
+            status.databases[7].state = DatabaseState::Activating;
+            second_look::take_recovered(&mut status.databases, |_| later.take().unwrap());
+        });
+        overview.verdict
+    };
+    assert_eq!(verdict(DatabaseState::Online), Verdict::Ok);
+    assert_eq!(verdict(DatabaseState::Waiting), Verdict::Critical);
+}
+
+#[test]
+fn the_database_with_the_fewest_healthy_copies_is_listed_first() {
+    let overview = after(|status| {
+        for database in &mut status.databases[..48] {
+            database.copies[1].state = CopyState::Down;
+        }
+        status.databases[40].copies[2].state = CopyState::Down;
+    });
+    assert_eq!(overview.worst_databases[0].id, DatabaseId(40));
+}
