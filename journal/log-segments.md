@@ -36,7 +36,7 @@ a segment of images when room is short. The image then stands in for the log.
 **A returning copy is still seeded**, not fed from the segments. A seed makes it an acker at once, and hours of log would not.
 
 **Measured.** The second script above (820 messages of 1 MB, at 221 MiB/s) now loses none: 41,044 pages are rebuilt on each
-liar. [performance.md](../docs/reference/performance.md) has the cost with a node down.
+liar. [past-runs.md](past-runs.md) has the cost with a node down.
 
 **What went wrong on the way.**
 

@@ -64,3 +64,18 @@ Only that mix was run, without an archive or scripts. The ranges overlap, but tw
 | A second | 6,748; 6,159; 6,450 | 5,814; 6,266; 6,215 | −4% |
 | p99 of saving, ms | 29; 35; 32 | 41; 31; 31 | −3% |
 | kB written / read | 111 / 94; 110 / 94; 109 / 95 | 111 / 98; 110 / 95; 109 / 96 | 0% / +2% |
+
+## What was last measured at 6eb64c9
+
+These have not been run since. `git show 3e239de9:docs/reference/performance.md` has every run, with those of sick servers on three separate machines.
+
+- Cyrus with three copies did 138 operations of the basic mix per core-second, Dovecot 556, and Candor 1,765.
+- The highest rate with a p99 of 50 ms was 1.16 times Dovecot's, against an aim of 1.5. Candor then moved half of what the disk does in large pieces.
+- Without checks of pages, read-back and scrubbing, a core did 3% more, and the disk read 22 kB an operation in place of 93.
+- In steady delivery and deletion, single seconds had a p99 of up to 57 ms, and in 60 s the files levelled off in one run of three.
+
+## A storm that stopped the mail once
+
+In one of three runs of `candor-bench fleet` at c6be4ef8, the storm's window had a p99 of 24 s to save. The sick server had lost its actives while the storm was being prepared.
+The machine's cores waited 1,040 s for their host during that run, against 30 s in the run that met every limit. Nothing says when they waited, and the nodes' logs were not kept.
+So neither a starved machine nor a fault of Candor's is ruled out. Run it with `--logs` next time.

@@ -40,7 +40,7 @@ within two minutes. So a fault that follows each return costs two switchovers in
 An operator's switchover sets the preferred copy, so it stays.
 
 **Numbers.** Three servers 3 ms apart, peak load, faults of 20 s, one run each, on the first version. The p99 in ms from 2 s
-on, for clients of the other nodes; without a fault it was 43 to 50. [performance.md](../docs/reference/performance.md) has later runs.
+on, for clients of the other nodes; without a fault it was 43 to 50. `git show 3e239de9:docs/reference/performance.md` has later runs.
 
 | fault | on its actives | on its passives |
 |---|---|---|
