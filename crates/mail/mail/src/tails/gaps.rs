@@ -28,6 +28,8 @@ pub(crate) fn release<'t>(
         return Ok(());
     }
     let mut stream: Stream = records::require(pages, tree, STREAM)?;
+    // All their records are gone already, so a page may be freed before its last fragment's turn.
+    let mut freed = Vec::new();
     for fragment in released {
         stream.used_bytes = reduce(stream.used_bytes, fragment.length.into())?;
         let covered =
@@ -36,9 +38,13 @@ pub(crate) fn release<'t>(
         // A single tail seldom is its page's last, and finding that out takes reads.
         let may_be_last = u64::from(fragment.length) > SHARED_PAGE_BYTES || stream.used_bytes == 0;
         for page in fragment.pages().filter(|it| !covered.contains(it)) {
+            if freed.contains(&page) {
+                continue;
+            }
             if may_be_last && users_of(pages, tree, page)?.is_empty() {
                 free_pages(pages, tree, page..page + 1)?;
                 forget_page(pages, tree, &mut stream, page)?;
+                freed.push(page);
             } else {
                 add(pages, tree, &mut stream, fragment.split(page)[1])?;
             }

@@ -126,3 +126,22 @@ fn a_tail_that_outlives_many_neighbours_stays_in_a_few_fragments() {
         inbox.assert_whole();
     }
 }
+
+#[test]
+fn an_expunge_of_neighbours_leaves_no_gap_in_a_page_that_it_has_freed() {
+    let mut inbox = Inbox::at(4);
+    // With this seed, closing gaps shuffles the tails so that the last expunge comes to a page twice.
+    inbox.random = ChaCha8Rng::seed_from_u64(1660);
+    inbox.deliver(48, 2100..9000);
+    let mut uids = 1..49;
+    while uids.len() > 6 {
+        let uid = match inbox.random.random() {
+            true => uids.next(),
+            false => uids.next_back(),
+        };
+        inbox.expunge(uid);
+        inbox.lone.tidy();
+    }
+    inbox.expunge(uids.take(5));
+    inbox.assert_whole();
+}
