@@ -219,6 +219,10 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
     };
     for lost in [&[GRAVEYARD][..], &[GRAVEYARD, RECEIPTS]] {
         let (mut trio, _) = with_mail();
+        // The first folder after the restart skips some ids.
+        let (name, uses) = ("First".into(), Default::default());
+        trio.change(BOB, Change::CreateFolder { name, uses })
+            .unwrap();
         assert_eq!(fill(&mut trio, SOURCE), SOURCE);
         trio.change(BOB, Change::DeleteAccount).unwrap();
         trio.lose(lost);
