@@ -101,14 +101,14 @@ These four mends were made by the one who checked. A third person has since chec
 | Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | It was **looser**: one message could show two UIDs a skip apart, as a wrong COPYUID would, and UIDs could go back by a skip. Mended: `history::check_skips` demands that a folder's UIDs stay distinct and in order when the skips are taken out. Any other gap, and any reuse, still fails. A third person read that mend: it only adds a demand |
 | `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | As strict: the consent matters only in those rounds, where the test expected the deletions all along. `a_source_without_any_mail_empties_no_account_unless_it_may` demands the refusal |
-| `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
+| `test_clones`' `…none_to_a_clone` gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
 | The harness's IMAP and LMTP clients turn on TCP keepalives until the greeting. One connected 12 ms into a node's kill and waited 90 s, long after that process was gone. Linux can drop a handshake without a reset as its listener closes: a bare Python listener did so to 3 of 7,924 connections | No limit changed. A live server's kernel answers a keepalive, so one that does not greet still times out. Checked by another: as strict, since only a connection that the server's kernel does not know ends sooner |
 | A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Checked by another: narrowly **looser**, since the excuse also covers such log if it is dropped after the move. It needs a page for which an active found no source, and "last source given up" is unchanged. Mended in a later row |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again. A third person read that mend: it only narrows what passes |
 | The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_restore_points.StalledUpload` takes the node after the active for the uploader. Just after the start the active may be standing in, and a like set-up that took it once waited in vain | No limit or assertion changed. It fails without the fix, and passed 5 of 5 with it. Checked by another: as strict, since only the choice of the node in the set-up changed |
-| `test_restore_points.StalledCommit`, new in this round, kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has |
+| `test_restore_points.StalledCommit` kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has |
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
 | `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Checked by another: stricter |
@@ -182,7 +182,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Checked by another, by reading: as strict in its bound and its 19,200 messages, and stricter without the skip. But it is another load: its 25 MB in flight can alone explain the failure, and no test now shows the slow growth under 32 senders |
 | `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Checked by another: as strict. The directory sends the same bytes in the same order, `contains_key` only follows the set's change to a map, and for the old delays the line's two new methods do what the defaults did |
 | `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |
-| `a_segment_that_writers_wait_for_takes_few_requests…`, new in session 4, allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |
+| `a_segment_that_writers_wait_for_takes_few_requests…` allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |
 | `the_files_that_a_move_left_under_the_mount_point…` no longer sleeps, and adds a node that sees the copy first. `a_node_that_knows_no_archive_takes_none…` also refuses a time 8 ms off | The archive is now told by a file in it, and by the very same time. Checked by another: both are stricter |
 | `a_folder_does_not_get_back_a_use_that_another_has_now` gives the folder two uses | Checked by another: stricter. Both old outcomes remain, and a partial overlap is added |
 | `mail_that_left_out_copies_took_after_a_restore…` shares its steps with a new test, and saves a backup of etcd among them. `a_forcing_of_a_copy_that_the_last_left_out…` has two more cases | The same faults and assertions. Checked by another: both are as strict |
@@ -270,3 +270,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The simulator counts a disk as harmed until the record names its new folder, after `cluster` seed 29 hung | Two new folders are a documented wait. Checked by another: right, but **narrower.** Random runs have no second harm in that window |
 | The simulator shows the watch among three nodes once a folder is new or unnamed | Checked by another: no assertion is weaker. It does not model how the host hands the watch over, and so missed a fault of `vouch`. A black-box test covers that |
 | The model `deposed_active` is rewritten, without `with_one_acker_a_restart_loses_mail` and `two_rules_back_up_the_promise` | They tested a loss that is fixed, and two deleted rules. Checked by another: stricter on the whole, but **only the simulator now has unanswered swaps and a superseded active's promise.** Dropping one guard with its mutation opened a loss among five nodes, which is fixed |
+| `no_uid_validity_comes_back_after_the_graveyard_is_lost` first creates a folder | It failed once folder ids skipped after a restart: the value was 256 higher than it pins. The new folder takes that skip. The assertions are unchanged. Not checked by another |
+| `test_retention.Holds` confirms the accounts before its last deletion, and `ids_outlast…` creates its folder before the skip | Deleting now waits, and folder ids skip. Checked by another: no assertion was removed |
