@@ -167,8 +167,11 @@ impl Overseer {
         let loaded = spawn_blocking(move || DataFolder::load_members(&path)).await;
         let mut saved = loaded.unwrap_or_default();
         self.learn(&saved);
-        roster.note_removals_read();
         self.0.has_read_members.send_replace(true);
+        if self.0.host.nodes().len() > 3 {
+            roster.await_admission().await;
+        }
+        roster.note_removals_read();
         loop {
             let known = changes.borrow_and_update().clone();
             if known != saved {
