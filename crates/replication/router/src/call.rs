@@ -241,6 +241,7 @@ impl Route {
             }
             Err(Refusal::NotBegun) => call.start_pause(now, Some(call.way.to)),
             Err(Refusal::FoundNoRoom) => Step::Done(Err(Refusal::NoRoom)),
+            Err(Refusal::FoundBusy) => Step::Done(Err(Refusal::Unavailable)),
             // These leave no receipt, so they say nothing of the other sendings.
             Err(reason @ (Refusal::Unavailable | Refusal::NoRoom)) => call.fail(reason),
             Err(Refusal::NewEra(era)) => {

@@ -206,6 +206,14 @@ fn a_long_change_that_has_ended_for_lack_of_room_is_refused_outright() {
 }
 
 #[test]
+fn a_retry_that_a_receipt_calls_busy_is_not_in_doubt() {
+    let mut sender = Sender::new();
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sent_to(2, sender.step(Event::ActiveChanged));
+    assert_eq!(sender.refuse(Refusal::FoundBusy), TRY_AGAIN);
+}
+
+#[test]
 fn a_call_waits_behind_a_long_change_for_minutes_and_is_then_refused_outright() {
     let mut sender = Sender::new();
     while sender.now < MAX_WAIT_BEHIND {

@@ -23,7 +23,10 @@ pub(crate) struct View<'a> {
     pager: &'a Pager,
     /// A transaction also sees the changes that are not committed yet.
     uncommitted: Option<&'a Images>,
+    /// What this attempt has read.
     pub held: Images,
+    /// What only earlier attempts have. Others' changes may have led the job elsewhere since.
+    earlier: Images,
     /// The pages that interrupted the job.
     pub wanted: Vec<PageId>,
     /// The pages that it last said it would read. Unlike the wanted ones, these may be forgotten.
@@ -31,12 +34,14 @@ pub(crate) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    pub fn new(pager: &'a Pager, uncommitted: Option<&'a Images>, mut held: Images) -> Self {
-        held.reserve(USUAL_JOB_PAGES.saturating_sub(held.len()));
+    pub fn new(pager: &'a Pager, uncommitted: Option<&'a Images>, earlier: Images) -> Self {
+        let mut held = Images::default();
+        held.reserve(USUAL_JOB_PAGES.max(earlier.len()));
         Self {
             pager,
             uncommitted,
             held,
+            earlier,
             wanted: Vec::new(),
             hints: Vec::new(),
         }
@@ -71,21 +76,24 @@ impl<'a> View<'a> {
 
     /// Takes hold of the page's committed version, if it is in memory.
     fn hold(&mut self, page: PageId) -> Result<bool, Interrupt> {
-        let held = self.held.get(&page);
-        if held.is_some_and(|held| held.version().position == self.pager.map.position(page)) {
+        if self.held.contains_key(&page) {
             return Ok(true);
         }
-        if held.is_none() && self.held.len() >= MAX_JOB_PAGES {
+        if self.held.len() >= MAX_JOB_PAGES {
             return Err(Interrupt::TooLarge);
         }
-        let Some(image) = self.pager.current(page, held) else {
+        let image = match self.earlier.remove(&page) {
+            Some(it) if it.version().position == self.pager.map.position(page) => Some(it),
+            older => self.pager.current(page, older.as_ref()),
+        };
+        let Some(image) = image else {
             return Ok(false);
         };
         self.held.insert(page, image);
         Ok(true)
     }
 
-    /// Leaves in `wanted` the pages that only the disk has, in order.
+    /// Leaves in `wanted` the pages that only the disk has, in order, and in `held` all that the job keeps.
     pub fn settle_wanted(&mut self) {
         let mut wanted = std::mem::take(&mut self.wanted);
         wanted.append(&mut self.hints);
@@ -97,6 +105,8 @@ impl<'a> View<'a> {
                 && !self.is_in_memory(page)
         });
         self.wanted = wanted;
+        let room = MAX_JOB_PAGES - self.held.len();
+        self.held.extend(self.earlier.drain().take(room));
     }
 
     /// A job that can hold no more must still get its pages, or it would run again for ever.

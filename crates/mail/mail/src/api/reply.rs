@@ -288,6 +288,10 @@ pub enum Refusal {
     /// retry, which waits for that.
     #[error("the mail is being repaired")]
     Repairing,
+    /// Never reaches a session. The change waited too long in its account's queue. This is from its
+    /// receipt, so it holds for every sending.
+    #[error("the mailbox was too busy to begin the change")]
+    FoundBusy,
 }
 
 impl Refusal {
@@ -303,6 +307,7 @@ impl Refusal {
                 | Self::Advancing
                 | Self::NotBegun
                 | Self::FoundNoRoom
+                | Self::FoundBusy
                 | Self::Behind
                 | Self::Repairing
                 | Self::Moved { .. }

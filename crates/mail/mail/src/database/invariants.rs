@@ -56,12 +56,19 @@ impl Database {
             .clone()
             .chain(parked)
             .chain(self.late_changes.waiting())
+            .chain(self.shares.lines.waiting())
             .chain(self.shares.waiting()))
         .filter(|id| self.jobs.contains_key(id));
         let mut seen = BTreeSet::new();
         check(
             waiting.all(|id| seen.insert(id)),
             "a job waits for one thing",
+        );
+        let lines = &self.shares.lines;
+        check(
+            (lines.stepping().chain(lines.waiting()))
+                .all(|id| self.jobs.get(&id).is_some_and(|it| it.is_resuming())),
+            "only jobs that need a long change's end are in its line",
         );
         let answering = BTreeSet::from_iter(answering);
         check(

@@ -7,7 +7,7 @@ use candor_store::{JobId, PageId, Position};
 
 use super::shares::{Claim, cost};
 use super::{Database, Ticket};
-use crate::{Call, Operation, Refusal, Reply};
+use crate::{AccountKey, Call, Operation, Refusal, Reply};
 
 /// For a change in a long queue of its own account. It leaves most of the client's time for the work.
 const MAX_WAIT_TO_BEGIN: Duration = Duration::from_secs(2);
@@ -20,6 +20,8 @@ pub(super) struct Job {
     pub has_begun: bool,
     /// Its change is in the log, in whole or in part, and a client could see that.
     pub has_run: bool,
+    /// It has waited too long to begin, and now only settles what its sendings came to.
+    pub is_given_up: bool,
     /// When its sender was last told of progress, and how far that was.
     pub reported: Option<(Duration, Position)>,
     /// How far its mailbox had got when it arrived.
@@ -66,6 +68,7 @@ impl Job {
             stage: Stage::Run,
             has_begun: false,
             has_run: false,
+            is_given_up: false,
             reported: None,
             found,
             share: Share::ToAsk,
@@ -92,7 +95,9 @@ impl Job {
 
     pub fn claim(&self) -> Claim {
         match self.stage {
-            _ if self.has_begun || self.call.id.hold.is_some() => Claim::Continuing,
+            _ if self.has_begun || self.is_given_up || self.call.id.hold.is_some() => {
+                Claim::Continuing
+            }
             Stage::Run if self.change_bytes <= cost::SMALL_CHANGE_BYTES => Claim::Small,
             _ => Claim::Large,
         }
@@ -114,16 +119,34 @@ impl Database {
 
     /// Any of these changes may be a long one. If the oldest always went next, each would end only
     /// after its client had given up, and the account would get nothing for its share.
+    ///
+    /// A retry is refused by a receipt. That holds for its earlier sendings too, so it is not in doubt.
     pub(super) fn refuse_stale_changes(&mut self, now: Duration) {
         let is_stale = |job: &Job| {
-            let operation = &job.call.request.operation;
-            matches!(operation, Operation::Change(change) if change.is_destructive())
-                && !job.has_begun
-                && now > job.arrived + MAX_WAIT_TO_BEGIN
+            let request = &job.call.request;
+            matches!(&request.operation, Operation::Change(change) if change.is_destructive())
+                && !(job.has_begun || job.is_given_up)
+                && now >= job.arrived + MAX_WAIT_TO_BEGIN
+                && self.shares.has_long_queue(request.account.key(), now)
         };
-        let waiting = self.shares.in_long_queues();
+        let waiting = self.shares.waiting().chain(self.shares.lines.waiting());
         for id in Vec::from_iter(waiting.filter(|id| self.jobs.get(id).is_some_and(is_stale))) {
-            self.finish(id, Err(Refusal::Unavailable));
+            let Some(job) = self.jobs.get_mut(&id).filter(|it| it.call.id.is_retry) else {
+                self.finish(id, Err(Refusal::Unavailable));
+                continue;
+            };
+            (job.stage, job.is_given_up) = (Stage::RecordRefusal(Refusal::Busy), true);
+            let account = job.call.request.account.key();
+            self.leave_queues(id, account);
+            // The job before it in line may have just left.
+            if !self.ready.contains(&id) {
+                self.ready.push_back(id);
+            }
         }
+    }
+
+    pub(super) fn leave_queues(&mut self, id: JobId, account: AccountKey) {
+        self.shares.forget(id, account);
+        self.ready.extend(self.shares.lines.leave(id, account));
     }
 }

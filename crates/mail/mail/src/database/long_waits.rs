@@ -142,6 +142,7 @@ impl Database {
         let behind = self.jobs.iter().filter(|(_, job)| {
             now >= job.arrived + REPORT_INTERVAL
                 && !(job.has_begun || job.has_run || job.answer().is_some())
+                && !job.is_given_up
                 && busy.contains(&account(job))
                 && self.reached(account(job)) > job.found
         });

@@ -346,7 +346,7 @@ impl Database {
                 job.change_bytes,
                 job.reply_bytes,
             );
-            self.shares.forget(id, job.call.request.account.key());
+            self.leave_queues(id, job.call.request.account.key());
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
             let is_attended = !self.unattended.remove(&id);

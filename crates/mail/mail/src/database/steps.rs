@@ -208,14 +208,20 @@ impl Database {
 
     /// One step of the mailbox's long change.
     fn resume(&mut self, attempt: &Attempt) -> Outcome {
-        let call = &job!(self, attempt).call;
-        let account = &call.request.account;
+        let job = job!(self, attempt);
+        let (call, account) = (&job.call, &job.call.request.account);
         if attempt.is_quarantined {
             return Some(Err(Refusal::Unavailable.into()));
         }
         if self.late_changes.is_held_for_others(call) {
             self.replica.abandon(attempt.id);
             self.late_changes.wait(attempt.id, call);
+            // A member of the hold may be among them.
+            (self.ready).extend(self.shares.lines.leave(attempt.id, account.key()));
+            return None;
+        }
+        if !(self.shares.lines).admits(attempt.id, account.key(), job.has_begun) {
+            self.replica.abandon(attempt.id);
             return None;
         }
         let progress = (self.replica).write(attempt.id, |pages| {
@@ -255,6 +261,7 @@ impl Database {
     /// Gives the job its next stage. False if it waits for a page, or has ended.
     fn advance(&mut self, attempt: &Attempt, next: Result<Stage>) -> bool {
         let job = job!(self, attempt);
+        let was_resuming = job.is_resuming();
         let must_record =
             attempt.awaits_commit && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
         let stage_or_ending = match next {
@@ -299,6 +306,10 @@ impl Database {
                 self.finish(attempt.id, Err(refusal));
                 return false;
             }
+        }
+        if was_resuming && !job.is_resuming() {
+            let account = job.call.request.account.key();
+            (self.ready).extend(self.shares.lines.leave(attempt.id, account));
         }
         true
     }

@@ -15,7 +15,9 @@ use crate::folder::{conversion, marks};
 use crate::job::{Result, Stop, Stride, Time, meter};
 use crate::message::{fetch, uploads};
 use crate::quarantine::{giving_up, ledger};
-use crate::schema::{Advance, Batch, Edit, Header, Plan, Receipt, Task, level};
+use crate::schema::{
+    Advance, BUSY_RECEIPTS_LEVEL, Batch, Edit, Header, Plan, Receipt, Task, level,
+};
 use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
 use crate::{SlotReport, handover, long_change, outbox, transfer};
 use replies::{repeat, reply};
@@ -272,6 +274,9 @@ pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> 
 pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
     match receipts::find(pages, call.id)? {
         Some(_) => Ok(()),
+        None if *refusal == Refusal::Busy && !level::allows(pages, BUSY_RECEIPTS_LEVEL)? => {
+            Err(Refusal::Unavailable.into())
+        }
         None => receipts::leave(pages, call.id, &Receipt::of_refusal(refusal.clone())?),
     }
 }

@@ -10,6 +10,8 @@ use crate::{Uid, UidSet, UidValidity};
 
 /// From this level on, an expunge and a filing answer with their UIDs.
 pub(crate) const UID_ANSWERS_LEVEL: u64 = 4;
+/// From this level on, a receipt can say that its change waited too long.
+pub(crate) const BUSY_RECEIPTS_LEVEL: u64 = 4;
 
 record! {
     /// What every sending of one change has in common.
@@ -67,6 +69,7 @@ pub(crate) enum Effect {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Reason {
     NoRoom,
+    Busy,
     NoSuchAccount,
     PasswordChanged,
     Suspended,
@@ -114,6 +117,7 @@ variants!(Reason {
     10 => Invalid(1 => why),
     11 => OverLimit(1 => why),
     30 => Moved(1 => slots, 2 => to),
+    47 => Busy,
 });
 
 variants!(ScriptRefusal {
@@ -160,6 +164,7 @@ impl Receipt {
 
     pub fn of_refusal(refusal: Refusal) -> Result<Self> {
         Ok(Self::Refused(match refusal {
+            Refusal::Busy => Reason::Busy,
             Refusal::NoRoom => Reason::NoRoom,
             Refusal::Moved { slots, to } => Reason::Moved(slots, to),
             Refusal::NoSuchAccount => Reason::NoSuchAccount,
@@ -202,6 +207,7 @@ impl From<Effect> for Answer {
 impl From<Reason> for Refusal {
     fn from(reason: Reason) -> Self {
         match reason {
+            Reason::Busy => Self::FoundBusy,
             Reason::NoRoom => Self::FoundNoRoom,
             Reason::Moved(slots, to) => Self::Moved { slots, to },
             Reason::NoSuchAccount => Self::NoSuchAccount,

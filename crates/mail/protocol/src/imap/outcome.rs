@@ -86,6 +86,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::Advancing
         | Refusal::NotBegun
         | Refusal::FoundNoRoom
+        | Refusal::FoundBusy
         | Refusal::Behind
         | Refusal::Repairing
         | Refusal::Moved { .. }

@@ -40,6 +40,27 @@ fn a_flood_of_long_bodies_does_not_push_out_the_short_ones() {
 }
 
 #[test]
+fn pages_that_only_earlier_attempts_read_do_not_make_a_job_too_large() {
+    const ATTEMPTS: u32 = 12;
+    const PAGES: u32 = candor_store::MAX_JOB_PAGES as u32 / 8;
+    let mut node = Node::leader();
+    (0..ATTEMPTS).for_each(|page| _ = node.fill(page, 7));
+    node.save();
+    node.restart();
+    let mut attempts = 0;
+    let first_byte = node.query(|pages| {
+        attempts += 1;
+        for page in attempts * PAGES..(attempts + 1) * PAGES {
+            pages.read(PageId(page))?;
+        }
+        pages
+            .read(PageId(attempts.min(ATTEMPTS) - 1))
+            .map(|it| it[0])
+    });
+    assert_eq!((first_byte, attempts), (Ok(7), ATTEMPTS + 1));
+}
+
+#[test]
 fn a_job_gets_the_page_that_it_missed_though_it_then_reads_all_that_it_may() {
     let mut node = Node::leader();
     node.fill(0, 7);

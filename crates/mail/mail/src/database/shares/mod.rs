@@ -7,6 +7,7 @@
 //! Nothing here bears on what is safe: a job that waits is like a call that is slow to arrive.
 
 pub(super) mod cost;
+mod lines;
 mod node;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use candor_store::JobId;
 
 use crate::AccountKey;
+use lines::Lines;
 pub use node::NodeShares;
 
 /// Debt is paid off at one part in so many of the time that passes. A few calls also hold
@@ -50,6 +52,8 @@ pub(super) struct Shares {
     debts: BTreeMap<AccountKey, Debt>,
     /// None is empty.
     queues: BTreeMap<AccountKey, VecDeque<JobId>>,
+    /// The jobs in these count as part of their account's crowd.
+    pub lines: Lines,
     /// The accounts that wait on the whole node divide the parts by this, from this database's view.
     rivals: u32,
     forgotten_at: Duration,
@@ -78,12 +82,13 @@ impl Shares {
         self.queues.values().flatten().copied()
     }
 
-    pub fn in_long_queues(&self) -> impl Iterator<Item = JobId> {
-        let long = self
-            .queues
-            .values()
-            .filter(|it| it.len() > LONG_QUEUE_CALLS);
-        long.flatten().copied()
+    /// Whether the account is held to its share, and many of its jobs wait.
+    pub fn has_long_queue(&self, account: AccountKey, now: Duration) -> bool {
+        self.calls_waiting(account) > LONG_QUEUE_CALLS && self.node.has_modest_besides(account, now)
+    }
+
+    fn calls_waiting(&self, account: AccountKey) -> usize {
+        self.queues.get(&account).map_or(0, VecDeque::len) + self.lines.length(account)
     }
 
     /// Whether the job may run now. If not, [`Self::next`] will give it back.
@@ -173,10 +178,10 @@ impl Shares {
     }
 
     fn parts(&self, account: AccountKey) -> u32 {
-        let parts = match self.queues.get(&account).map(VecDeque::len) {
-            None => return PARTS_FOR_FEW_CALLS,
-            Some(..=FEW_CALLS) => PARTS_FOR_FEW_CALLS,
-            Some(_) => PARTS_FOR_A_CROWD,
+        let parts = match self.calls_waiting(account) {
+            0 => return PARTS_FOR_FEW_CALLS,
+            1..=FEW_CALLS => PARTS_FOR_FEW_CALLS,
+            _ => PARTS_FOR_A_CROWD,
         };
         parts.saturating_mul(self.rivals.max(1)).min(MAX_PARTS)
     }

@@ -1,5 +1,6 @@
 mod busy;
 mod converting;
+mod crowds;
 mod erasing;
 
 use std::time::Duration;
