@@ -29,6 +29,7 @@ const TASKS_BETWEEN_POLLS: u32 = 127;
 #[derive(Default)]
 pub struct Floor {
     calls: AtomicUsize,
+    is_idle: std::sync::atomic::AtomicBool,
     /// And when it last ran out of work.
     holder: Mutex<Option<(ThreadId, Instant)>>,
     /// Only the first in line watches the clock.
@@ -48,13 +49,22 @@ impl Floor {
     /// Each thread calls `tidy_up` when it runs out of work.
     pub fn runtime(self: &Arc<Self>, tidy_up: fn()) -> io::Result<Runtime> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let floor = self.clone();
+        let (floor, woken) = (self.clone(), self.clone());
         Builder::new_multi_thread()
-            .worker_threads(cores.min(MAX_THREADS))
+            .worker_threads(cores.min(knob("X_THREADS", MAX_THREADS as u64) as usize))
             .event_interval(TASKS_BETWEEN_POLLS)
             .on_thread_park(move || {
                 tidy_up();
                 floor.stand_by();
+            })
+            .on_thread_unpark(move || {
+                if *AWAKE
+                    && let Some((holder, since)) = &mut *woken.holder.lock()
+                    && *holder == thread::current().id()
+                {
+                    *since = Instant::now();
+                    woken.is_idle.store(false, Relaxed);
+                }
             })
             .enable_all()
             .build()
@@ -82,16 +92,31 @@ impl Floor {
         }
         let mut holder = self.holder.lock();
         match *holder {
-            Some((other, since)) if other != me && now < since + JOIN_IN_AFTER => {
-                Some(since + JOIN_IN_AFTER - now)
+            Some((other, _))
+                if other != me
+                    && *AWAKE
+                    && self.is_idle.load(Relaxed)
+                    && now < holder.unwrap().1 + Duration::from_millis(1) =>
+            {
+                Some(*JOIN)
             }
+            Some((other, since)) if other != me && now < since + *JOIN => Some(since + *JOIN - now),
             _ => {
                 *holder = Some((me, now));
+                self.is_idle.store(true, Relaxed);
                 None
             }
         }
     }
 }
+
+fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+static JOIN: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(knob("X_JOIN", JOIN_IN_AFTER.as_micros() as u64))
+});
+static AWAKE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("X_AWAKE", 0) == 1);
 
 #[cfg(test)]
 mod tests {

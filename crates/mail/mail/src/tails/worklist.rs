@@ -35,7 +35,13 @@ pub(crate) fn note_stored(
     address: &Address,
     id: StoredId,
 ) -> Result<()> {
-    match id.0.is_multiple_of(BATCH_MESSAGES) {
+    match id.0.is_multiple_of({
+        static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var("X_PACK").map_or(16, |it| it.parse().unwrap())
+        });
+        *K
+    } as u64)
+    {
         true => Worklist::Soon.add(pages, address),
         false => Ok(()),
     }

@@ -26,7 +26,17 @@ impl Pager {
         if crowded && self.backlog.queued() == 0 && self.flushes_in_flight == 0 {
             self.backlog.make_all_due();
         }
-        if !(now || crowded || self.backlog.queued() >= BATCH_PAGES || !self.owed.is_empty()) {
+        if !(now
+            || crowded
+            || self.backlog.queued()
+                >= ({
+                    static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                        std::env::var("X_BATCH").map_or(BATCH_PAGES, |it| it.parse().unwrap())
+                    });
+                    *K
+                })
+            || !self.owed.is_empty())
+        {
             return;
         }
         while self.may_start_flush(crowded || is_checkpoint_late)

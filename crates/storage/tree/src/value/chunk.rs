@@ -164,7 +164,13 @@ impl Value<'_> {
             [&[INLINE], bytes].concat()
         } else {
             // A tail's page may soon be freed by itself. So it takes any, and fills the holes that others leave.
-            let has_tail = (1..=MAX_TAIL_BYTES).contains(&(bytes.len() % PAYLOAD_BYTES));
+            let has_tail = (1..=MAX_TAIL_BYTES).contains(&(bytes.len() % PAYLOAD_BYTES))
+                && 1 == {
+                    static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                        std::env::var("X_TAIL").map_or(1, |it| it.parse().unwrap())
+                    });
+                    *K
+                };
             let (mut pieces, mut body) = (bytes.chunks(PAYLOAD_BYTES), Vec::new());
             while pieces.len() > 0 {
                 let wanted = (pieces.len() - usize::from(has_tail)).max(1);
