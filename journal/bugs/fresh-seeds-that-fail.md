@@ -5,8 +5,8 @@ Eleven failed. The causes are from reading their stories, and only the first has
 
 | Seeds | Failure | Finding |
 |---|---|---|
-| `moving` 1082254629, `forced` 1082260641 | A gap lay in no page | [Fixed](a-gap-outlived-its-page.md). No mail was lost |
-| `forced` 1082257506 | The checker of histories ran out of steps | No verdict |
+| `moving` 1082254629, `forced` 1082260641 | A gap lay in no page | [Fixed](a-gap-outlived-its-page.md). No mail was lost, and both seeds pass with the fix |
+| `forced` 1082257506 | The checker of histories ran out of steps | No verdict, nor with fifty times the limit, before time or memory ran out. A wrong answer is not ruled out |
 | `forced` 1082251756, 1082258575 | A hang | A forcing was cut off between its claim and its publishing. That waits by design, and the simulated operator does not order it again once the faults have ended |
 | `forced` 1082260197 | A hang | Its last record looks like those. Not replayed |
 | `moving` 1082251791 | A hang | etcd went back to before a forcing and a move: [a known wait](left-out-copies-went-on-after-a-restore.md) |
