@@ -473,12 +473,14 @@ The records bear on 1 to 5, 11 to 15, 18 to 21, 23, 24, 32, 37, 38, 66, 97, 99, 
 ## Check 9
 
 The list now has 150 promises. This check ran in a release build of c53f2f17 without LTO, on one overloaded machine. Each roll began on the real ec6ae22c.
-**Later commits were not checked**, among them two fixes of failover: 9b4649eb and b364f676.
+The last two rows repeat it after the last fix, on 85e07d65, on an otherwise idle machine.
 
 | What ran | Result |
 |---|---|
 | Four soaks of a minute, from seed 10822581 | 108 faults, 143,675 requests, no violation. The longest outage was 9.6 s, and 0.8 s with one faulty node |
 | 15 tests on seed 10822591: features, mail, growth, vouching and aliases under faults, `test_retention`, and the six-node roll | 172,149 requests, no violation and no untrue event. The roll's longest wait was 0.68 s |
+| Four soaks of a minute, from seed 1090020001 | 118 faults, 141,300 requests, no violation. The longest outage was 13.7 s, and 0.8 s with one faulty node |
+| The same modules on that seed, 16 tests | 200,469 requests, no violation |
 
 All 83 messages of the held account were kept, 28 of them by expiry.
 
