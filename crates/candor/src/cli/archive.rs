@@ -1,6 +1,6 @@
 //! `candor archive`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use candor_admin_api::archive::{BeginArchive, TakenOver};
@@ -66,11 +66,33 @@ pub struct ArchiveDamaged(u64);
 
 impl Source {
     pub async fn open(&self, url: &str, at: UnixMs) -> anyhow::Result<History> {
-        let key = read_archive_key(self.archive_key.as_deref())?;
-        // A wrong URL fails at once.
-        let history = History::choose(Bucket::open(url)?, key, self.history.as_deref(), at).await?;
-        Ok(history.through(Bucket::open_with_backoff(url)?))
+        open_history(
+            url,
+            self.archive_key.as_deref(),
+            self.history.as_deref(),
+            at,
+        )
+        .await
     }
+}
+
+/// Names the histories that it passes over.
+pub async fn open_history(
+    url: &str,
+    key_file: Option<&Path>,
+    name: Option<&str>,
+    at: UnixMs,
+) -> anyhow::Result<History> {
+    let key = read_archive_key(key_file)?;
+    // A wrong URL fails at once.
+    Bucket::open(url)?.check().await?;
+    let history = History::choose(Bucket::open_with_backoff(url)?, key, name, at).await?;
+    for other in history.others().await? {
+        say(format_args!(
+            "passed over: the history {other}. --history chooses it"
+        ));
+    }
+    Ok(history)
 }
 
 pub fn archived_identity(history: &History, database: DatabaseId) -> Identity {

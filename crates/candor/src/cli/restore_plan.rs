@@ -4,10 +4,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use candor_admin_api::user_restore::parse_time;
-use candor_archive::{Bucket, History, UnixMs};
-use candor_config::{Cluster, RestorePlan, check_archive_url, read_archive_key};
+use candor_archive::UnixMs;
+use candor_config::{Cluster, RestorePlan, check_archive_url};
 use candor_process::{files, say};
 
+use super::archive::open_history;
 use super::restored_growth;
 
 #[derive(clap::Args)]
@@ -37,12 +38,8 @@ impl PlanOptions {
         let Some(url) = self.restore_from else {
             return Ok(None);
         };
-        let (key, at) = (
-            read_archive_key(key_file)?,
-            self.at.unwrap_or(UnixMs::LATEST),
-        );
-        let history =
-            History::choose(Bucket::open(&url)?, key, self.history.as_deref(), at).await?;
+        let at = self.at.unwrap_or(UnixMs::LATEST);
+        let history = open_history(&url, key_file, self.history.as_deref(), at).await?;
         let old = history.description();
         cluster.keys.storage_secret = old.storage_secret;
         (cluster.databases, cluster.log_mib) = (old.databases, old.log_bytes >> 20);

@@ -143,6 +143,11 @@ pub enum ArchiveError {
          `candor archive resume`"
     )]
     Diverged(DatabaseId),
+    #[error(
+        "the archive holds database {0}, which this cluster does not have, and a restore would take \
+         accounts from it. Has a clone of this cluster written there? Stop that, and run `candor archive resume`"
+    )]
+    ForeignDatabase(DatabaseId),
     #[error("the archive has nothing of database {database} from that time{}", since(*.earliest))]
     NoRestorePoint {
         database: DatabaseId,

@@ -80,7 +80,7 @@ impl History {
     /// The history that `name` begins, or else the one that served at that time, if that is clear.
     pub async fn choose(bucket: Bucket, key: Key, name: Option<&str>, at: UnixMs) -> Result<Self> {
         let Catalogue { mut open, refused } = Catalogue::read(&bucket, &key).await?;
-        let histories = Vec::from_iter(open.iter().map(|(_, it)| it.name()));
+        let histories = Vec::from_iter(open.iter().map(introduce));
         let is_named = |it: &str| name.is_none_or(|name| it.starts_with(name));
         if let Some((_, error)) = refused.into_iter().find(|(it, _)| is_named(it)) {
             return Err(error);
@@ -117,6 +117,14 @@ impl History {
             }
         }
         Ok(chosen)
+    }
+
+    /// The archive's other histories, in words for the operator.
+    pub async fn others(&self) -> Result<Vec<String>> {
+        let Catalogue { mut open, refused } = Catalogue::read(self.bucket(), &self.0.key).await?;
+        open.retain(|(_, it)| it.cluster_id != self.description().cluster_id);
+        let refused = refused.into_iter().map(|(name, _)| name);
+        Ok(open.iter().map(introduce).chain(refused).collect())
     }
 
     /// The same history, read through another client.
@@ -303,6 +311,10 @@ impl History {
         }
         Ok(times.into_iter().min())
     }
+}
+
+fn introduce((began, description): &(UnixMs, Description)) -> String {
+    format!("{} (begun at {began})", description.name())
 }
 
 /// Whatever else lies in the archive, such as `lost+found`, is not ours to read.

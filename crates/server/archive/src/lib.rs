@@ -36,7 +36,7 @@ pub use label::{Label, Ownership, Takeover};
 pub use read::{Audit, OwnLog, RestoreBounds, Restored, Snapshot};
 pub use rules::{Timings, uploader};
 pub use unlabelled::Beginning;
-pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
+pub use upload::{Archiver, ForeignLog, LiveCopy, Settings, Status, Verification};
 
 type Result<T> = std::result::Result<T, ArchiveError>;
 

@@ -117,7 +117,7 @@ impl History {
         Ok(self.listed_end(database).await?.max(marked).max(empty))
     }
 
-    async fn listed_end(&self, database: DatabaseId) -> Result<Option<End>> {
+    pub(super) async fn listed_end(&self, database: DatabaseId) -> Result<Option<End>> {
         let Some(timeline) = self.newest_timeline(database).await? else {
             return Ok(None);
         };

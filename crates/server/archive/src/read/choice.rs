@@ -1,7 +1,8 @@
 //! Which of two histories served: a cluster's, or that of a restore which archives beside it.
 //!
-//! Only changes count, since a dead cluster that gets power again holds elections. Positions decide
-//! where they can. A time counts only if the cluster's clock and the archive's say the same.
+//! Only changes count, since a dead cluster that gets power again holds elections. If both have changes
+//! of their own, the operator must choose: a log does not tell mail from a database's own upkeep.
+//! A time counts only if the cluster's clock and the archive's say the same.
 
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Identity, Position, Record};
@@ -32,8 +33,6 @@ struct Evidence {
     /// Each has changes that the other lacks.
     older_has_more: bool,
     later_has_more: bool,
-    /// The older one took changes before and after the later one began, under the same active.
-    older_went_on: bool,
     older_last: When,
     later_last: When,
 }
@@ -58,22 +57,17 @@ impl Evidence {
             is_left_out: self.is_left_out || other.is_left_out,
             older_has_more: self.older_has_more || other.older_has_more,
             later_has_more: self.later_has_more || other.later_has_more,
-            older_went_on: self.older_went_on || other.older_went_on,
             older_last: self.older_last.max(other.older_last),
             later_last: self.later_last.max(other.later_last),
         }
     }
 
     fn verdict(&self, began: When) -> Served {
-        let has_ended = !self.older_has_more || began.is_after(self.older_last);
         let has_outlived = self.older_last.is_after(self.later_last.max(began));
         match (self.is_left_out, self.later_has_more) {
             (true, false) => Served::Older,
             (false, _) if !self.older_has_more => Served::Later,
-            // It was set back to an earlier time, and then used.
-            (false, true) if has_ended => Served::Later,
             (_, false) if has_outlived => Served::Older,
-            (_, true) if has_outlived && self.older_went_on => Served::Older,
             _ => Served::Unknown,
         }
     }
@@ -86,7 +80,7 @@ impl History {
             .await?
             .max(later.database_count().await?);
         let databases = stream::iter((0..count).map(DatabaseId));
-        let evidence = databases.map(|it| self.evidence(later, it, began.stated));
+        let evidence = databases.map(|it| self.evidence(later, it));
         let add = async |all: Evidence, one| Ok(all.and(one));
         let all = (evidence.buffered(REQUESTS_IN_FLIGHT)).try_fold(Evidence::default(), add);
         let all = all.await?;
@@ -103,12 +97,10 @@ impl History {
         Ok(epoch.map(|it| Timeline::new(self, database, Identity([0; 16]), it)))
     }
 
-    async fn evidence(
-        &self,
-        later: &Self,
-        database: DatabaseId,
-        began: UnixMs,
-    ) -> Result<Evidence> {
+    async fn evidence(&self, later: &Self, database: DatabaseId) -> Result<Evidence> {
+        // What is missing may have had changes.
+        let older_lacks_log = self.lacks_marked_log(database).await?;
+        let later_lacks_log = later.lacks_marked_log(database).await?;
         let older = self.newest_timeline(database).await?;
         let later = later.newest_timeline(database).await?;
         let fork = match (&older, &later) {
@@ -125,14 +117,25 @@ impl History {
         if let Some(older) = older {
             evidence.older_has_more = older.may_have_changes_from(fork).await?;
             evidence.older_last = older.last_changed().await?;
-            evidence.older_went_on = older.went_on_through(began).await?;
         }
         if let Some(later) = later {
             let opened = fork.map(|it| it + Record::EMPTY_BYTES);
             evidence.later_has_more = later.may_have_changes_from(opened).await?;
             evidence.later_last = later.last_changed().await?;
         }
+        evidence.older_has_more |= older_lacks_log;
+        evidence.later_has_more |= later_lacks_log;
         Ok(evidence)
+    }
+
+    async fn lacks_marked_log(&self, database: DatabaseId) -> Result<bool> {
+        let marks = self.marks(database).await?.into_iter().flatten();
+        let marked = marks.map(|it| (it.timeline, it.end.position)).max();
+        Ok(marked
+            > self
+                .listed_end(database)
+                .await?
+                .map(|it| (it.timeline, it.log)))
     }
 }
 
@@ -183,30 +186,5 @@ impl Timeline {
 
     async fn has_log_between(&self, from: Position, to: Position) -> Result<bool> {
         Ok(Chain::new(&self.segments_between(from, to).await?, from).end >= to)
-    }
-
-    /// Whether it changed after `time` without an election since, or has run on for so long that
-    /// all of that time is pruned.
-    async fn went_on_through(&self, time: UnixMs) -> Result<bool> {
-        let sets = self.sets().await?;
-        let Some(set) = sets.iter().rfind(|set| set.time <= time) else {
-            return Ok(self.epoch == Epoch(0) && !sets.is_empty());
-        };
-        let log = self.segments_from(set.from).await?;
-        let Some(&next) = log.iter().find(|it| it.time > time) else {
-            return Ok(false);
-        };
-        let before = match log
-            .iter()
-            .rfind(|it| it.has_changes() && it.end <= next.start)
-        {
-            Some(&name) => self.usable(self.trailer(name).await)?.map(|it| it.end),
-            None => self.usable(self.manifest(*set).await)?.map(|it| it.from),
-        };
-        let after = self.usable(self.trailer(next).await)?.map(|it| it.end);
-        Ok(
-            (before.zip(after))
-                .is_some_and(|(before, after)| before.last.epoch == after.last.epoch),
-        )
     }
 }

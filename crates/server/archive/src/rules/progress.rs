@@ -57,6 +57,10 @@ impl Progress {
         (base.through <= self.end).then_some(self.end)
     }
 
+    pub fn has_log_from(&self, position: Position) -> bool {
+        (self.unbroken_from..=self.end).contains(&position)
+    }
+
     pub fn set_uploaded(&mut self, set: SetName) {
         self.last_set = Some(set);
         let is_base = set.kind == SetKind::Whole && set.from >= self.unbroken_from;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use candor_store::Epoch;
+use candor_store::{Epoch, PageId};
 
 use super::rig::*;
 use crate::{ArchiveError, LiveCopy, Obstacle, Takeover, UnixMs};
@@ -98,6 +98,57 @@ async fn what_a_clone_wrote_fails_every_flush_until_it_is_set_aside() {
         (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
         assert!(clone.history.join().await.is_err());
     }
+}
+
+/// Both write the same pages at the same positions, in the same epoch. Only the clone has uploaded.
+async fn after_a_look_alike() -> Rig {
+    let mut rig = archived().await;
+    rig.mark(UnixMs::now()).await;
+    rig.stop();
+    let mut clone = clone_of(&rig).await;
+    rig.copy.lead(Epoch(2));
+    clone.start();
+    for page in [PageId(0), PageId(1)] {
+        rig.copy.fill_at(UnixMs::now(), page, 0x11);
+        clone.copy.fill_at(UnixMs::now(), page, 0x22);
+        clone.take_set().await;
+    }
+    clone.stop();
+    rig
+}
+
+fn wrap_the_ring(rig: &Rig) {
+    let end = rig.copy.store.lock().applied().position;
+    while rig.copy.store.lock().log_start() <= end + config(IDENTITY).log_bytes {
+        rig.copy.fill(8..72);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clones_log_stays_foreign_after_the_ring_has_wrapped() {
+    let mut rig = after_a_look_alike().await;
+    let then = moment().await;
+    rig.start();
+    assert!(rig.try_flush().await.is_err());
+    wrap_the_ring(&rig);
+    rig.start();
+    assert!(rig.try_flush().await.is_err());
+    assert!(resume(&rig).await > 0);
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+    assert!(
+        rig.restore(then).await.is_err(),
+        "only the clone archived that time"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_set_after_a_gap_takes_no_page_from_a_clone_that_went_unnoticed() {
+    let mut rig = after_a_look_alike().await;
+    wrap_the_ring(&rig);
+    rig.start();
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
 }
 
 #[tokio::test(start_paused = true)]

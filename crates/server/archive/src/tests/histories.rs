@@ -72,3 +72,21 @@ async fn a_restore_that_left_a_database_empty_is_never_chosen() {
     change(&empty).await;
     assert_eq!(chosen(&old).await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_whose_log_is_missing_is_not_taken_for_one_without_changes() {
+    let old = begun().await;
+    let mut new = old.successor(false).await;
+    new.flush().await;
+    let before = new.all_objects().await;
+    change(&new).await;
+    new.mark(UnixMs::now()).await;
+    new.stop();
+    for name in new.all_objects().await.keys() {
+        if name.contains("/log/") && !before.contains_key(name) {
+            new.replace(name, None).await;
+        }
+    }
+    change(&old).await;
+    assert_eq!(chosen(&old).await, None);
+}

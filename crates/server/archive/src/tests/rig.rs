@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
 use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
-use crate::{Label, Ownership, Takeover};
+use crate::{ForeignLog, Label, Ownership, Takeover};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
@@ -43,6 +43,7 @@ pub struct Lone {
     /// What two clocks agree on, for pruning. The archive's own clock bounds it.
     pub rough_time: Mutex<Option<UnixMs>>,
     pub recorded_end: Mutex<Option<(Epoch, LogPoint)>>,
+    foreign_log: Mutex<Option<ForeignLog>>,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
     pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
     /// Log that other copies still have.
@@ -114,6 +115,7 @@ impl Lone {
             other_clocks_error: AtomicI64::new(0),
             rough_time: Mutex::new(Some(UnixMs::LATEST)),
             recorded_end: Mutex::default(),
+            foreign_log: Mutex::default(),
             timings_elsewhere: Mutex::default(),
             partner: Mutex::default(),
             lent: Mutex::default(),
@@ -259,6 +261,14 @@ impl LiveCopy for Arc<Lone> {
 
     async fn recorded_end(&self) -> Option<(Epoch, LogPoint)> {
         *self.recorded_end.lock()
+    }
+
+    async fn foreign_log(&self) -> Option<ForeignLog> {
+        *self.foreign_log.lock()
+    }
+
+    async fn record_foreign_log(&self, log: ForeignLog) {
+        *self.foreign_log.lock() = Some(log);
     }
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {

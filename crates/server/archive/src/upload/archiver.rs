@@ -274,15 +274,14 @@ impl<C: LiveCopy> Archiver<C> {
         let unchecked = progress.unchecked_sets();
         let last_change = self.watched(timeline.last_change()).await?;
         self.state.lock().last_change = last_change.map_or(UnixMs(0), |it| it.time);
-        if !self.catches_up(timeline, progress.end).await? {
-            return Err(ArchiveError::Diverged(self.database));
-        }
-        if let Some(end) = end
-            && self.is_foreign(timeline, end).await?
-        {
-            return Err(ArchiveError::Diverged(self.database));
-        }
+        let has_caught_up = self.catches_up(timeline, progress.end).await?;
         self.watched(self.refuse_foreign_log(timeline)).await?;
+        if let Some(end) = end {
+            self.refuse_if_foreign(timeline, end).await?;
+        }
+        if !has_caught_up {
+            return Err(ArchiveError::Diverged(self.database));
+        }
         {
             let mut state = self.state.lock();
             (state.progress, state.archive, state.log_end) = (Some(progress), archive, end);

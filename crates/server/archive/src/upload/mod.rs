@@ -4,6 +4,7 @@
 //! harm. An uploader keeps no state of its own: it lists the archive, and goes on from there.
 
 mod archiver;
+mod foreign;
 mod joining;
 mod log;
 mod marking;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub use archiver::Archiver;
+pub use foreign::ForeignLog;
 pub use upkeep::Verification;
 
 use crate::{Timings, UnixMs};
@@ -65,6 +67,11 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     /// How far the cluster has recorded this archive's log to reach, and in which timeline.
     fn recorded_end(&self) -> impl Future<Output = Option<(Epoch, LogPoint)>> + Send;
+
+    /// The last that any copy of the database has recorded.
+    fn foreign_log(&self) -> impl Future<Output = Option<ForeignLog>> + Send;
+
+    fn record_foreign_log(&self, log: ForeignLog) -> impl Future<Output = ()> + Send;
 
     /// The [`Archiver::timings`] of each other copy.
     fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;

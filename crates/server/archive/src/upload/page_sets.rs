@@ -8,6 +8,7 @@ use candor_store::{LogPoint, PAGE_BYTES, PageId, Position, Store};
 use tokio::time::{Instant, sleep};
 
 use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
+use super::foreign::Origin;
 use super::{Archiver, LiveCopy, Pace};
 use crate::format::{Index, Location, Manifest, Pack, PackName, RANGE_PAGES, Seal};
 use crate::format::{SetKind, SetName, Stored};
@@ -90,6 +91,14 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
+    /// A copy of the cluster has other pages under the same versions. So a set shares pages only with
+    /// one that begins on this copy's log, or from which the archive's log leads there without a gap.
+    async fn is_own_set(&self, timeline: &Timeline, from: LogPoint) -> Result<bool> {
+        let is_joined = self.with_progress(|it| it.has_log_from(from.position))?;
+        let log_end = self.state.lock().log_end.filter(|_| is_joined);
+        Ok(self.origin(timeline, log_end.unwrap_or(from)).await? == Origin::Own)
+    }
+
     async fn take_page_set(
         &self,
         timeline: &Timeline,
@@ -100,6 +109,11 @@ impl<C: LiveCopy> Archiver<C> {
             if last.is_none() {
                 last = timeline.usable(timeline.manifest(set).await)?;
             }
+        }
+        if let Some(from) = last.as_ref().map(|it| it.from)
+            && !self.is_own_set(timeline, from).await?
+        {
+            last = None;
         }
         let (mut packs, indexes) = last.map(|it| (it.packs, it.indexes)).unwrap_or_default();
         // No number is used twice, since indexes may still name packs that are dropped here.

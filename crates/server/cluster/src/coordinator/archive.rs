@@ -3,10 +3,11 @@
 //! ```text
 //! /candor/<cluster id>/archive            {"format":1,"archive":{"id":7,"claim":9,"generation":0,..}}
 //! /candor/<cluster id>/archived/<number>  {"format":1,"archived":{"archive":7,"timeline":0,"end":{..}}}
+//! /candor/<cluster id>/foreign/<number>   {"format":1,"foreign":{"after":4096,"end":{..}}}
 //! ```
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, LogPoint};
+use candor_store::{Epoch, LogPoint, Position};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -32,6 +33,17 @@ pub struct ArchivedEnd {
     pub archive: u64,
     pub timeline: Epoch,
     pub end: LogPoint,
+}
+
+/// Log that a copy of the cluster has put in the archive.
+#[derive(Serialize, Deserialize)]
+struct ForeignLog {
+    after: Position,
+    end: LogPoint,
+}
+
+impl Record for ForeignLog {
+    const NAME: &str = "foreign";
 }
 
 impl Record for ArchiveRecord {
@@ -101,6 +113,36 @@ impl Coordinator {
             swap = Some((bytes, new));
         }
         Err(CoordinatorError::unavailable("others keep changing it"))
+    }
+
+    /// The last foreign log that was found in the archive: where it may begin, and where it ends.
+    pub async fn foreign_log(
+        &self,
+        database: DatabaseId,
+    ) -> Result<Option<(Position, LogPoint)>, CoordinatorError> {
+        let (stored, _) = self
+            .transact_record(self.foreign_key(database), None)
+            .await?;
+        Ok(stored.map(|ForeignLog { after, end }| (after, end)))
+    }
+
+    /// Of two nodes that do this at once, one succeeds.
+    pub async fn record_foreign_log(
+        &self,
+        database: DatabaseId,
+        after: Position,
+        end: LogPoint,
+    ) -> Result<(), CoordinatorError> {
+        let key = self.foreign_key(database);
+        let (_, bytes) = self
+            .transact_record::<ForeignLog>(key.clone(), None)
+            .await?;
+        let swap = Some((bytes, ForeignLog { after, end }));
+        self.transact_record(key, swap).await.map(drop)
+    }
+
+    fn foreign_key(&self, database: DatabaseId) -> String {
+        (self.keys()).other(&format!("{}/{database}", ForeignLog::NAME))
     }
 
     fn archived_key(&self, database: DatabaseId) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{LiveCopy, Timings, UnixMs};
+use candor_archive::{ForeignLog, LiveCopy, Timings, UnixMs};
 use candor_disk::DatabaseId;
 use candor_store::{
     Epoch, Interrupt, JobId, LogPoint, PageId, Position, Record, Step, Store, VerifiedPage,
@@ -110,6 +110,14 @@ impl LiveCopy for Live {
     async fn recorded_end(&self) -> Option<(Epoch, LogPoint)> {
         let recorded = self.host.recorded_end(self.database).await?;
         Some((recorded.timeline, recorded.end))
+    }
+
+    async fn foreign_log(&self) -> Option<ForeignLog> {
+        self.host.foreign_log(self.database).await
+    }
+
+    async fn record_foreign_log(&self, log: ForeignLog) {
+        self.host.record_foreign_log(self.database, log).await;
     }
 
     async fn timings_elsewhere(&self, log: Range<Position>) -> Vec<Timings> {

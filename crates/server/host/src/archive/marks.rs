@@ -14,7 +14,7 @@ const SAVE_MARKS_EVERY: Duration = Duration::from_secs(3);
 /// For each database that has changed, and at each flush.
 const RECORD_END_EVERY: Duration = Duration::from_secs(60);
 /// Uploads go on without the coordinator.
-const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Host {
     /// By a clock that two nodes agree on, closely if they can.

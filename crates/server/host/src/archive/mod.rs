@@ -1,6 +1,7 @@
 //! Joins a node's copies to the archive. All of its work runs on threads of its own, and holds a
 //! copy's lock only to look, so an archive that is down or slow delays no mail.
 
+mod foreign;
 mod live;
 mod marks;
 mod ownership;
@@ -15,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, Beginning, History, OwnLog, Settings, Status, Timings, UnixMs,
-    Verification,
+    ArchiveError, Archiver, Beginning, ForeignLog, History, OwnLog, Settings, Status, Timings,
+    UnixMs, Verification,
 };
 use candor_cluster::ArchivedEnd;
 use candor_disk::DatabaseId;
@@ -66,6 +67,7 @@ pub(crate) struct Archive {
     reading_record: tokio::sync::Mutex<()>,
     /// What this node has put in the coordinator, and when.
     recorded_ends: Mutex<BTreeMap<DatabaseId, (Instant, ArchivedEnd)>>,
+    foreign_logs: Mutex<BTreeMap<DatabaseId, ForeignLog>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +127,7 @@ impl Host {
             unlabelled,
             reading_record: Default::default(),
             recorded_ends: Mutex::default(),
+            foreign_logs: Mutex::default(),
         });
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
@@ -272,6 +275,9 @@ impl Host {
                 let (archive, archiver) = (self.0.archive.get()?, archiver(id)?);
                 let flush = async {
                     archiver.flush(through).await?;
+                    if let Some(it) = self.foreign_databases(&archive.history, id).await?.next() {
+                        return Err(ArchiveError::ForeignDatabase(DatabaseId(it)));
+                    }
                     if let Some((time, (timeline, _))) = asked_at.zip(archiver.archived()) {
                         archiver.note_saved(time, (timeline, through.position));
                     }
@@ -282,8 +288,13 @@ impl Host {
                 flush.await
             }
             Ask::SetForeignObjectsAside(id, applied) => {
-                let objects = archiver(id)?.set_foreign_objects_aside(applied).await;
-                objects.map(Told::SetAside)
+                let (history, archiver) = (&self.0.archive.get()?.history, archiver(id)?);
+                let set_aside = async {
+                    let added = self.foreign_databases(history, id).await?;
+                    let objects = history.set_databases_aside(added).await?;
+                    Ok(objects + archiver.set_foreign_objects_aside(applied).await?)
+                };
+                set_aside.await.map(Told::SetAside)
             }
             Ask::Timings(id, start, end) => Ok(Told::Timings(archiver(id)?.timings(start..end))),
             Ask::Relieve(id, timeline, from) => {

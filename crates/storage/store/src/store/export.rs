@@ -17,6 +17,12 @@ impl Store {
         (starts.take_while(|start| start.position < self.applied().position)).collect()
     }
 
+    /// Where the ring's log and that of each segment begin. [`Self::export_log`] can start at each.
+    pub fn log_starts(&self) -> Vec<Position> {
+        let kept = self.segments.of_log().map(|it| it.start());
+        kept.chain([self.log_start()]).collect()
+    }
+
     /// Whether the applied log is in that epoch at that position.
     pub fn has_applied(&self, record: Lsn) -> bool {
         record.position < self.applied().position && self.log.epochs.lsn(record.position) == record

@@ -1,0 +1,77 @@
+"""A restore takes nothing that a retired cluster, or a copy of the cluster, has put in the archive."""
+
+import shutil
+
+from harness.archive import ArchiveCase, moment
+from harness.cluster import Cluster, address
+
+
+class Whose(ArchiveCase):
+    def run_on(self, cluster: Cluster, *command: object) -> str:
+        result = cluster.command(*command, seconds=120)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return result.stdout
+
+    def swap_for_a_clone(self, users: int) -> Cluster:
+        self.start(databases=1, users=users).wait_healthy()
+        self.deliver(self.users())
+        self.flush()
+        self.cluster.stop()
+        (self.folder / "clone").mkdir()
+        clone = Cluster(self.folder / "clone", **self.cluster.options)
+        shutil.copytree(self.cluster.dir, clone.dir)
+        self.addCleanup(clone.destroy)
+        clone.start()
+        self.deliver([address(0)], size=100_000, cluster=clone)
+        return clone
+
+    def test_the_operator_chooses_between_two_histories_that_both_have_changes(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        self.deliver(self.users())
+        self.flush()
+        [retired] = [it.name for it in self.archive.objects("/histories/")]
+        successor = self.restore("successor", archive=self.archive.url, archive_key=self.key)
+        self.deliver(self.users(), 3, cluster=successor)
+        self.flush(successor)
+        [serving] = {it.name for it in self.archive.objects("/histories/")} - {retired}
+        moment()
+        self.deliver(self.users())
+        self.flush()
+
+        unasked = self.try_restore("unasked", "--archive-key", self.key)
+        self.assertEqual(unasked.returncode, 1, unasked.stdout)
+        self.assertRegex(unasked.stderr, f"--history: {retired}.*{serving}")
+        told = self.try_restore("told", "--archive-key", self.key, "--history", serving)
+        self.assertEqual(told.returncode, 0, told.stderr)
+        self.assertIn(f"passed over: the history {retired}", told.stdout)
+
+    def test_resume_sets_aside_a_database_that_a_clone_has_added(self) -> None:
+        clone = self.swap_for_a_clone(users=8)
+        self.run_on(clone, "database grow", "--to", 2)
+        self.flush(clone)
+        clone.stop()
+        self.cluster.start()
+        self.deliver(self.users())
+        self.run_on(self.cluster, "archive resume")
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
+        # An earlier release's `resume` left it there.
+        [added] = self.archive.path.glob("*/set-aside/*/db1")
+        added.rename(added.parents[2] / "db1")
+        self.assertIn("which this cluster does not have", self.cluster.command("archive flush").stderr)
+
+    def test_resume_finds_a_clones_log_after_the_ring_has_wrapped(self) -> None:
+        clone = self.swap_for_a_clone(users=2)
+        self.flush(clone)
+        clone.stop()
+        self.cluster.start()
+        self.deliver([address(0)], size=150_000)
+        then, expected = moment(), self.all_mail()
+        self.wrap_log(address(1))
+        self.cluster.stop()
+        self.cluster.start()
+        self.assertIn("archive resume", self.cluster.command("archive flush", seconds=120).stderr)
+        self.assertNotIn(": 0 objects", self.run_on(self.cluster, "archive resume"))
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored", "--at", then)), expected)
