@@ -40,6 +40,7 @@ class Anywhere:
         for path in self.archive.objects():
             self.assertNotIn(b"example.test", path.read_bytes())
 
+        [production] = self.archive.objects("/histories/")
         # The rehearsal even archives to the same place, and takes other mail.
         options = {"archive": self.archive.url, "archive_key": self.key}
         rehearsal = self.restore("rehearsal", "--at", then, **options)
@@ -49,7 +50,7 @@ class Anywhere:
         time.sleep(1)
         self.deliver(self.users())
         self.flush()
-        latest = self.restore("latest")
+        latest = self.restore("latest", "--history", production.name)
         self.assertEqual(self.all_mail(latest), self.all_mail())
         validities = [self.validity(it) for it in (self.cluster, rehearsal, latest)]
         self.assertEqual(validities, sorted(set(validities)))

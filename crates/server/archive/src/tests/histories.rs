@@ -53,13 +53,15 @@ async fn a_dead_cluster_whose_clock_was_ahead_is_not_chosen() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cluster_that_outlives_its_rehearsal_is_chosen() {
+async fn a_cluster_that_outlives_its_rehearsal_is_chosen_only_if_that_changed_nothing() {
     let old = begun().await;
     let rehearsal = old.successor(false).await;
-    change(&rehearsal).await;
+    rehearsal.flush().await;
     change(&old).await;
     assert_eq!(chosen(&old).await, Some(1));
     change(&rehearsal).await;
+    assert_eq!(chosen(&old).await, None);
+    change(&old).await;
     assert_eq!(chosen(&old).await, None);
 }
 
