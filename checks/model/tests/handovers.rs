@@ -16,12 +16,29 @@ fn model([moves, repairs, forcings, failovers]: [u8; 4], mutation: Option<Mutati
         deliveries,
         failovers,
     };
-    Handovers { budget, mutation }
+    Handovers {
+        budget,
+        disks_forget: false,
+        mutation,
+    }
+}
+
+fn forgetful(budget: [u8; 4], mutation: Option<Mutation>) -> Handovers {
+    Handovers {
+        disks_forget: true,
+        ..model(budget, mutation)
+    }
 }
 
 #[track_caller]
 fn search(budget: [u8; 4]) {
-    let checker = model(budget, None).checker().threads(2);
+    search_in(model(budget, None));
+}
+
+#[track_caller]
+fn search_in(model: Handovers) {
+    let budget = model.budget;
+    let checker = model.checker().threads(2);
     let checker = checker
         .finish_when(HasDiscoveries::AnyFailures)
         .spawn_dfs()
@@ -43,6 +60,30 @@ fn setting_back_any_database_at_any_moment_leaves_one_owner() {
 #[test]
 fn setting_back_both_sides_leaves_one_owner() {
     search([1, 2, 2, 0]);
+}
+
+#[test]
+fn disks_that_forget_on_either_side_leave_one_owner() {
+    for budget in [[2, 2, 1, 0], [1, 2, 2, 0]] {
+        search_in(forgetful(budget, None));
+    }
+}
+
+#[test]
+fn a_database_must_compare_its_slots_after_each_time_that_it_may_have_forgotten() {
+    for (mutation, budget) in [
+        (Mutation::ServeAfterForgetting, [1, 0, 1, 0]),
+        (Mutation::SettleAtAnySkips, [1, 2, 2, 0]),
+    ] {
+        let until = HasDiscoveries::AnyOf([ONE_OWNER_AT_MOST].into());
+        let checker = forgetful(budget, Some(mutation))
+            .checker()
+            .finish_when(until);
+        checker
+            .spawn_dfs()
+            .join()
+            .assert_any_discovery(ONE_OWNER_AT_MOST);
+    }
 }
 
 #[test]

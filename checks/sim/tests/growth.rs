@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use candor_sim::growth::{Counts, GROWTH};
+use candor_sim::growth::{Counts, FORGETFUL_GROWTH, GROWTH};
 
 const SEEDS: u64 = 60;
 
@@ -21,6 +21,14 @@ fn an_abandoned_inflow_of_other_slots_holds_up_no_settling() {
 #[test]
 fn released_slots_get_an_owner_though_no_mover_is_left() {
     [5276, 5494].into_iter().for_each(run);
+}
+
+#[test]
+fn each_account_has_one_database_after_disks_have_forgotten_handovers() {
+    FORGETFUL_GROWTH.run_many(0..24, 4, |result| {
+        result.unwrap_or_else(|failure| panic!("{failure}"));
+        ControlFlow::Continue(())
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The tables change by the product's `SlotOrder::apply`, and repairs are chosen by its
 //! `Diagnosis`. The order of a mover's calls is restated from `mover/src/attempt.rs`. Two movers
 //! run at once, and either may die or stand still for any time. A database may be set back to any
-//! earlier state, as by a forcing or a restore.
+//! earlier state: by a forcing or a restore, or because all its disks forget their last writes.
 
 mod mover;
 
@@ -30,6 +30,9 @@ pub enum Mutation {
     CopyOnlyWhileOpen,
     RecoverWithoutConfirming,
     TrustOneReading,
+    /// Only a new timeline has a database compare its slots.
+    ServeAfterForgetting,
+    SettleAtAnySkips,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +48,8 @@ pub struct Budget {
 
 pub struct Handovers {
     pub budget: Budget,
+    /// A database that is set back stays in its timeline, and only its count of skips rises.
+    pub disks_forget: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -107,7 +112,8 @@ impl Database {
     }
 
     fn report(&self) -> SlotReport {
-        SlotReport::new(Some(self.pages.table.clone()), self.now.timeline, 0)
+        let table = Some(self.pages.table.clone());
+        SlotReport::new(table, self.now.timeline, self.now.skips)
     }
 }
 
@@ -130,10 +136,12 @@ impl Handovers {
 
     fn servers<'w>(&self, world: &'w World) -> impl Iterator<Item = usize> + use<'w> {
         let needs_settling = !self.has(Mutation::ServeWithoutComparing);
+        let ignores_skips = self.has(Mutation::ServeAfterForgetting);
         (0..DATABASES).filter(move |&id| {
             let it = &world.databases[id];
-            it.state().is_own()
-                && (!needs_settling || it.pages.table.is_settled(it.now.timeline, 0))
+            let is_settled = it.pages.table.is_settled(it.now.timeline, it.now.skips)
+                || (ignores_skips && it.pages.table.settled_in == Some(it.now.timeline));
+            it.state().is_own() && (!needs_settling || is_settled)
         })
     }
 
@@ -200,7 +208,10 @@ impl Handovers {
                 let it = &mut world.databases[at];
                 it.pages = it.backup.take()?;
                 it.now.epoch.0 += 1;
-                it.now.timeline = it.now.epoch;
+                match self.disks_forget {
+                    true => it.now.skips += 1,
+                    false => it.now.timeline = it.now.epoch,
+                }
             }
         }
         Some(())

@@ -73,7 +73,13 @@ impl Handovers {
         let calls = |repair| match repair {
             Repair::CreateTable(_) => unreachable!("each starts with its first table"),
             Repair::Order(id, wanted) => vec![order(id, wanted)],
-            Repair::Settle(id) => vec![order(id, SlotOrder::Settle)],
+            Repair::Settle(id) if self.has(Mutation::SettleAtAnySkips) => {
+                vec![order(id, SlotOrder::Settle)]
+            }
+            Repair::Settle(id) => {
+                let skips = reports[id.0 as usize].skips;
+                vec![order(id, SlotOrder::SettleAt { skips })]
+            }
             Repair::Recover(Recovery {
                 handover,
                 witness,

@@ -30,7 +30,13 @@ use world::World;
 
 pub const GROWTH: Simulation<Counts> = Simulation {
     example: "growth",
-    body: run,
+    body: |seed| run(seed, false),
+};
+
+/// It ends in mid-growth, when all the disks of some databases forget their last writes.
+pub const FORGETFUL_GROWTH: Simulation<Counts> = Simulation {
+    example: "growth",
+    body: |seed| run(seed, true),
 };
 
 const USERS: usize = 8;
@@ -52,6 +58,7 @@ struct Run {
     world: World,
     has_grown: HasGrown,
     stride: Stride,
+    disks_forget: bool,
     last_timeline: Cell<Epoch>,
     /// Of each database, one from a drawn moment.
     backups: RefCell<BTreeMap<DatabaseId, MemoryDisk>>,
@@ -60,7 +67,7 @@ struct Run {
     counts: RefCell<Counts>,
 }
 
-fn run(seed: u64) -> Counts {
+fn run(seed: u64, disks_forget: bool) -> Counts {
     let world = World::new(Random::seed_from_u64(seed));
     // The other clusters grew before there were plans.
     world.state().slot_plan =
@@ -69,6 +76,7 @@ fn run(seed: u64) -> Counts {
     let run = Run {
         stride: [Stride::USUAL, Stride::SHORTEST][world.draw(2) as usize],
         world,
+        disks_forget,
         has_grown: HasGrown::default(),
         last_timeline: Cell::new(Epoch(0)),
         backups: RefCell::default(),
@@ -113,7 +121,8 @@ impl Run {
         self.found().await;
         let users = join_all((0..USERS).map(|it| User::log_in(world, address(it)))).await;
         let crosses_release = world.state().crosses_release;
-        let (is_over, ends_early) = (Cell::new(false), world.draw(2) == 0 || crosses_release);
+        let is_over = Cell::new(false);
+        let ends_early = world.draw(2) == 0 || crosses_release || self.disks_forget;
         let early_end = async {
             match crosses_release {
                 true => world.until(|it| (!it.crosses_release).then_some(())).await,

@@ -14,6 +14,11 @@ impl Run {
         let is_restore = self.world.draw(3) == 0;
         for id in self.ids().filter(|_| is_restore || self.world.draw(2) == 0) {
             let disk = self.backups.borrow_mut().remove(&id).expect("each has one");
+            if self.disks_forget {
+                let skips = self.world.state().group(id).assignment.skips;
+                self.start(id, &disk, skips as u32 + 1);
+                continue;
+            }
             if is_restore {
                 self.begin_timeline(id, &disk);
             } else {
@@ -83,6 +88,8 @@ impl Run {
                 panic!("{address} is not in exactly one database");
             };
             match (found, self.ask(CONTROL, &address, open()).await) {
+                // Mail that every disk forgot is gone, but the account must be there.
+                (Ok(Answer::Opened(_)), _) if self.disks_forget => {}
                 (Ok(Answer::Opened(now)), Ok(Answer::Opened(then))) => {
                     match now.folder.uid_validity == then.folder.uid_validity {
                         true => assert!(

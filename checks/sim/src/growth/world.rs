@@ -240,6 +240,10 @@ impl Databases for &World {
         self.state().databases
     }
 
+    fn level(&self) -> u64 {
+        candor_mail::LEVEL
+    }
+
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
         (database.0 == 0).then_some(SlotRange::ALL)
     }
@@ -267,6 +271,11 @@ impl Databases for &World {
     async fn secure(&self, database: DatabaseId) -> Result<(), String> {
         self.until(|state| state.group(database).is_healthy().then_some(Ok(())))
             .await
+    }
+
+    /// Here no disk forgets once accounts have been deleted.
+    async fn note_commit(&self, _: DatabaseId) -> Result<(), String> {
+        Ok(())
     }
 
     async fn raise_forcings_above(&self, timeline: Epoch) -> Result<(), String> {

@@ -313,7 +313,7 @@ fn agree(one: &SlotReport, other: &SlotReport, slots: SlotRange, in_holding: boo
         let mut states =
             Vec::from_iter(runs.map(|(_, it)| (it.handover, it.held.filter(|_| in_holding))));
         states.dedup();
-        (report.timeline, states)
+        (report.timeline, report.skips, states)
     });
     one == other
 }

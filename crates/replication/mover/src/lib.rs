@@ -27,6 +27,9 @@ pub use plan::{Scope, SlotPlan};
 pub trait Databases: Sync {
     fn count(&self) -> u32;
 
+    /// The cluster's format level.
+    fn level(&self) -> u64;
+
     /// The slots that the cluster's layout gives it. A database that was added has none.
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange>;
 
@@ -42,6 +45,10 @@ pub trait Databases: Sync {
 
     /// Succeeds once its three copies and any archive have all that it had saved at the call.
     fn secure(&self, database: DatabaseId) -> impl Future<Output = Result<(), String>> + Send;
+
+    /// From its success on, the database waits for an operator if all its disks forget anything
+    /// that it had saved at the call.
+    fn note_commit(&self, database: DatabaseId) -> impl Future<Output = Result<(), String>> + Send;
 
     /// From its success on, any database that is forced on begins a timeline above this one.
     fn raise_forcings_above(

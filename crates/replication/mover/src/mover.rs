@@ -25,6 +25,7 @@ const MAX_REPAIR_ROUNDS: usize = 16;
 /// Longer than a sender repeats a change. Its receipt's answer needs the account's listing.
 const KEEP_AT_LEAST: Duration = Duration::from_secs(11);
 const HANDOVER_LEVEL: u64 = 3;
+const LEVEL_OF_SETTLING_AT_SKIPS: u64 = 5;
 
 pub struct Mover<D>(pub D);
 
@@ -130,11 +131,21 @@ impl<D: Databases> Mover<D> {
         self.repair_for(None).await
     }
 
-    /// The same for one database and its slots. Only its partners must answer.
+    /// The same for one database and its slots. Only its partners must answer, and not even they if
+    /// it has merely restarted and the plan leaves it no handover to forget.
     ///
     /// Two repairs of one slot would cancel each other's copying. So this does nothing, and returns
     /// false, while a lower partner can be settled.
     pub async fn settle(&self, database: DatabaseId) -> Result<bool> {
+        let own = self.report(database).await?;
+        let table = (own.table.as_ref()).filter(|it| it.settled_in == Some(own.timeline));
+        if (table.zip(self.0.slot_plan())).is_some_and(|(it, plan)| plan.is_done_for(database, it))
+        {
+            return self
+                .mark_settled(Party::new(database, &own))
+                .await
+                .map(|()| true);
+        }
         let scope = self.scope_of(Some(database));
         let reports = self.reports_within(&scope).await?;
         for &lower in scope.databases.iter().take_while(|&&it| it < database) {
@@ -184,8 +195,16 @@ impl<D: Databases> Mover<D> {
             Repair::CreateTable(id) => self.create_table(party(id), false).await,
             Repair::Order(id, order) => self.order(party(id), order).await,
             Repair::Recover(recovery) => self.recover(recovery, reports).await,
-            Repair::Settle(id) => self.order(party(id), SlotOrder::Settle).await,
+            Repair::Settle(id) => self.mark_settled(party(id)).await,
         }
+    }
+
+    async fn mark_settled(&self, party: Party) -> Result<()> {
+        let order = match self.0.level() >= LEVEL_OF_SETTLING_AT_SKIPS {
+            true => SlotOrder::SettleAt { skips: party.skips },
+            false => SlotOrder::Settle,
+        };
+        self.order(party, order).await
     }
 
     async fn create_table(&self, party: Party, is_settled: bool) -> Result<()> {
@@ -283,8 +302,10 @@ impl<D: Databases> Mover<D> {
 
     async fn forget(&self, owner: Party, orders: &[(Party, SlotOrder)]) -> Result<()> {
         self.secure(owner.id).await?;
+        (self.0.note_commit(owner.id).await).map_err(MoveError::NoCoordinator)?;
         // Otherwise what is secure may lack the accounts.
-        if self.report(owner.id).await?.timeline != owner.timeline {
+        let now = self.report(owner.id).await?;
+        if (now.timeline, now.skips) != (owner.timeline, owner.skips) {
             return Err(MoveError::Refused(owner.id, Refusal::StaleHandover));
         }
         for &(source, order) in orders {

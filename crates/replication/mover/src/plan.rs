@@ -104,6 +104,15 @@ impl SlotPlan {
         moves
     }
 
+    /// Whether the database has just the slots that are meant for it, so that no handover can follow.
+    pub(crate) fn is_done_for(&self, database: DatabaseId, table: &SlotTable) -> bool {
+        let owners = self.owners();
+        table.inflow.is_none()
+            && table.within(SlotRange::ALL).all(|(slots, state)| {
+                runs(&owners, slots).all(|(_, owner)| (owner == database) == state.is_own())
+            })
+    }
+
     /// By slot.
     fn owners(&self) -> Vec<DatabaseId> {
         let mut owners = vec![DatabaseId(0); SlotRange::ALL.count() as usize];

@@ -41,7 +41,8 @@ pub struct Recovery {
 /// What follows from one reading of all the tables.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Diagnosis {
-    timelines: Vec<Epoch>,
+    /// Each with the count of skips. While both stay the same, the database has forgotten nothing.
+    timelines: Vec<(Epoch, u64)>,
     repairs: Vec<Repair>,
 }
 
@@ -53,7 +54,7 @@ impl Diagnosis {
 
     pub fn within(scope: &Scope, reports: &[SlotReport]) -> Self {
         Self {
-            timelines: reports.iter().map(|it| it.timeline).collect(),
+            timelines: reports.iter().map(|it| (it.timeline, it.skips)).collect(),
             repairs: plan(scope, reports),
         }
     }

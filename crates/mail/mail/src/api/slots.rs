@@ -67,6 +67,8 @@ pub struct SlotTable {
     pub settled_in: Option<Epoch>,
     /// Each state holds from its slot up to the next one's. Of slots below the first, nothing is known.
     pub runs: Vec<(u16, SlotState)>,
+    /// The present closure, or one that has ended. Either way it has the count of skips at which the
+    /// table was last known to be right. Absent, that count is zero.
     pub closure: Option<Closure>,
     pub inflow: Option<Inflow>,
 }
@@ -125,10 +127,12 @@ pub enum SlotOrder {
     },
     /// Replaces a handover that was never committed, and that a forcing has brought to life.
     Overrule(SlotRange, Handover),
-    /// Its numbers have been compared with everybody's.
+    /// Stands in for [`Self::SettleAt`] below level 5.
     Settle,
     /// What it has kept from before the handover with this number may be deleted.
     Forget(SlotRange, u64),
+    /// Its numbers have been compared with everybody's, at this count of skips. Level 5.
+    SettleAt { skips: u64 },
 }
 
 /// The table is no longer as the order's sender saw it.
@@ -181,6 +185,17 @@ impl SlotState {
 }
 
 impl Closure {
+    /// One that closes nothing, and only keeps the count of skips. Level 3 reads it in the same way.
+    fn ended(now: Tenure) -> Option<Self> {
+        (now.skips > 0).then_some(Self {
+            slots: SlotRange::ALL,
+            attempt: AttemptId::default(),
+            epoch: Epoch(0),
+            until_served_seconds: 0,
+            skips: now.skips,
+        })
+    }
+
     fn lasts(self, now: Tenure) -> bool {
         self.epoch == now.epoch && now.served_seconds < self.until_served_seconds
     }
@@ -200,7 +215,7 @@ impl SlotReport {
 impl SlotTable {
     /// Otherwise the database may have forgotten a release, and serves no slot.
     pub fn is_settled(&self, timeline: Epoch, skips: u64) -> bool {
-        self.settled_in == Some(timeline) && self.closure.is_none_or(|it| it.skips == skips)
+        self.settled_in == Some(timeline) && self.closure.map_or(0, |it| it.skips) == skips
     }
 
     pub fn is_closed(&self, slot: Slot, now: Tenure) -> bool {
@@ -318,7 +333,7 @@ impl SlotOrder {
                 let before = handover.number.checked_sub(1);
                 table.require(slots, |it| it.is_own() && it.held == before)?;
                 table.edit(slots, |it| it.handover = Some(handover));
-                table.closure = None;
+                table.closure = Closure::ended(now);
             }
             Self::Open {
                 handover,
@@ -334,7 +349,10 @@ impl SlotOrder {
             Self::Cancel(attempt) => {
                 table.inflow.take_if(|it| it.attempt == attempt);
                 // Otherwise it is the only sign of a release that may have been forgotten.
-                (table.closure).take_if(|it| it.attempt == attempt && it.skips == now.skips);
+                if (table.closure).is_some_and(|it| it.attempt == attempt && it.skips == now.skips)
+                {
+                    table.closure = Closure::ended(now);
+                }
             }
             Self::Learn {
                 was_set_back: true, ..
@@ -355,7 +373,10 @@ impl SlotOrder {
                 (it.handover, it.held) =
                     (Some(handover), it.held.filter(|&it| it < handover.number));
             }),
-            Self::Settle => (table.settled_in, table.closure) = (Some(now.timeline), None),
+            Self::SettleAt { skips } if skips != now.skips => return Err(StaleOrder),
+            Self::Settle | Self::SettleAt { .. } => {
+                (table.settled_in, table.closure) = (Some(now.timeline), Closure::ended(now));
+            }
             Self::Forget(slots, number) => table.edit(slots, |it| {
                 if it.is_kept() && it.held < Some(number) {
                     it.held = None;
@@ -376,6 +397,7 @@ impl SlotOrder {
         };
         let mut table = SlotTable {
             settled_in: is_settled.then_some(now.timeline),
+            closure: Closure::ended(now),
             ..SlotTable::default()
         };
         let first = SlotState {

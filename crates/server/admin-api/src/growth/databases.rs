@@ -8,6 +8,7 @@ use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{Answer, AttemptId, Refusal, Request, SlotRange};
 use candor_mover::{Databases, SlotPlan};
+use candor_replica::CoordinatorRequest;
 use candor_store::Epoch;
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +25,10 @@ pub(super) struct HostDatabases(pub Host, pub Coordinator);
 impl Databases for HostDatabases {
     fn count(&self) -> u32 {
         self.0.layout().database_count()
+    }
+
+    fn level(&self) -> u64 {
+        self.0.level()
     }
 
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
@@ -60,6 +65,28 @@ impl Databases for HostDatabases {
         };
         let waited = timeout(COPIES_TIMEOUT, all_have_it).await;
         waited.map_err(|_| "one of its copies is down or behind".to_owned())
+    }
+
+    async fn note_commit(&self, database: DatabaseId) -> Result<(), String> {
+        let saved = (saved_through(&self.0, database).await).map_err(|it| it.to_string())?;
+        let is_noted = async {
+            // The copies' nodes note their commits every few seconds.
+            while self
+                .1
+                .ask(database, CoordinatorRequest::Read)
+                .await?
+                .noted_commit
+                .position
+                < saved.position
+            {
+                sleep(COPIES_POLL_INTERVAL).await;
+            }
+            Ok::<_, CoordinatorError>(())
+        };
+        match timeout(COPIES_TIMEOUT, is_noted).await {
+            Ok(noted) => noted.map_err(|it| it.to_string()),
+            Err(_) => Err(format!("it lacks the last commit of database {database}")),
+        }
     }
 
     async fn raise_forcings_above(&self, timeline: Epoch) -> Result<(), String> {
