@@ -148,9 +148,25 @@ class Grown(Settled):
             self.assertEqual({it["disk"] for it in node.copies().values()}, {1, 2})
 
 
+class SettledAtLevel4(Settled):
+    fixture = "658b3b48-settled"
+
+
+class NamedAtLevel4(Grown):
+    fixture = "658b3b48-named"
+
+    def assert_as_seen(self):
+        super().assert_as_seen()
+        found = fixtures.names_and_holds(self.cluster, list(self.seen["accounts"]))
+        self.assertEqual(found, self.seen["names_and_holds"])
+        self.assertRaises(ImapError, self.cluster.living().imap, "maiden@example.test")
+
+
 class Interrupted(FixtureCase):
+    fixture = "633bdd2-interrupted"
+
     def test_work_that_was_cut_off_ends_as_it_would_have(self):
-        self.unpack("633bdd2-interrupted")
+        self.unpack(self.fixture)
         etcd = fixtures.new_etcd()
         self.addCleanup(etcd.kill)
         etcd.data.mkdir()
@@ -178,6 +194,10 @@ class Interrupted(FixtureCase):
         self.assert_copies_identical()
 
 
+class InterruptedAtLevel4(Interrupted):
+    fixture = "658b3b48-interrupted"
+
+
 class GoingBack(FixtureCase):
     def test_a_folder_gets_a_layout_that_633bdd2_takes_for_another(self):
         """That release compares the file's text, less one ending, with its config's layout."""
@@ -189,5 +209,5 @@ class GoingBack(FixtureCase):
 
         [accepted] = set(layouts())
         self.cluster.start()
-        raised = [f"{accepted} (format level 4, which only a newer release may open)"] * 3
+        raised = [f"{accepted} (format level 5, which only a newer release may open)"] * 3
         wait_until(lambda: layouts() == raised, lambda: f"{raised}, not {layouts()}")

@@ -16,6 +16,8 @@ from .etcd import Etcd
 from .imap import Imap
 from .moving import names
 from .namespace import CLONE_NEWNET, CLONE_NEWNS, Namespace, call, gain_privileges
+from .pop3 import Pop3
+from .retention import kept_mail
 from .sieve import ManageSieve
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
@@ -129,3 +131,17 @@ def searches(node: Node, user: str) -> list[list[str]]:
     with contextlib.closing(node.imap(user, PASSWORD)) as session:
         session.ok("EXAMINE INBOX")
         return [[it.decode() for it in session.ok(f"UID {command}").untagged] for command in commands]
+
+
+def names_and_holds(cluster: Cluster, users: list[str]) -> dict[str, Any]:
+    """What the operator has set up, the held mail, and the ids by which apps know each INBOX."""
+    node = cluster.living()
+    state: dict[str, Any] = {verb: cluster.command(verb).stdout for verb in ("alias list", "expiry")}
+    state["tokens"] = sorted([it["name"], it["role"]] for it in node.admin("GET", "/v1/tokens")["tokens"])
+    state["kept"] = [[name, mail.digest(it)] for name, it in kept_mail(cluster, HOME, "held@example.test")]
+    for user in users:
+        with contextlib.closing(node.imap(user)) as session, contextlib.closing(Pop3(node.entry["pop3"], user)) as pop3:
+            session.ok("EXAMINE INBOX")
+            commands = ("STATUS INBOX (MAILBOXID)", "UID FETCH 1:* (EMAILID SAVEDATE)")
+            state[user] = [repr(pop3.listing("UIDL")), *(it.decode() for line in commands for it in session.ok(line).untagged)]
+    return state
