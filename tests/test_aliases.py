@@ -9,7 +9,7 @@ from harness import events, mail
 from harness.aliases import AliasLoad
 from harness.archive import ArchiveCase, moment
 from harness.case import FaultCase
-from harness.cluster import CANDOR, PASSWORD, address
+from harness.cluster import PASSWORD, address
 from harness.lmtp import stuffed
 from harness.load import Load
 from harness.sieve import ManageSieve, Relay
@@ -279,8 +279,7 @@ class Upgrade(Steps, NamesCase):
     uses_etcd = True
 
     def test_nothing_is_stored_that_an_older_node_could_not_read(self):
-        self.start_older(databases=1, users=1)
-        self.replace(self.cluster.nodes, CANDOR)
+        self.roll_from_level_3(databases=1, users=1)
         orders = [
             ("alias add", SALES, ANN),
             ("alias import", self.write("aliases", [f"{INFO} {ANN}"])),

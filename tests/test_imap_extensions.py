@@ -12,7 +12,7 @@ from harness.case import ClusterCase
 from harness.cluster import CANDOR, address
 from harness.secure import start_securely
 from harness.system import wait_until
-from test_upgrades import Steps
+from test_upgrades import OLDER, Steps
 
 USER = address(0)
 
@@ -97,10 +97,11 @@ class Upgrade(Steps, ClusterCase):
     uses_etcd = True
 
     def test_save_dates_are_kept_by_the_older_build_and_shown_once_all_nodes_can(self):
-        self.start_older(databases=1, users=1)
+        self.start_at_level_3(databases=1, users=1)
         node, began = self.cluster.nodes[0], int(time.time())
         node.imap(USER).ok('APPEND INBOX "01-Jan-1999 00:00:00 +0000"', b"Subject: x\r\n\r\nold words")
         ended = time.time()
+        self.replace(self.cluster.nodes, OLDER)
         self.replace([node], CANDOR)
         session = compressed(node)
         session.ok("SELECT INBOX")

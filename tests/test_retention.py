@@ -7,7 +7,7 @@ from harness import events, mail
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase, FaultCase
 from harness.clock import YEAR, Clock
-from harness.cluster import CANDOR, address
+from harness.cluster import address
 from harness.disk import PAGE_BYTES, Pages
 from harness.lying import NO_SCRUBBING
 from harness.pop3 import Pop3
@@ -139,8 +139,7 @@ class Forced(Retaining, SetAsideCase):
 
 class Expiry(Retaining, Steps, ClusterCase):
     def test_both_wait_for_the_upgrade_and_a_slip_of_the_unit_changes_nothing(self):
-        self.start_older(databases=1, users=1)
-        self.replace(self.cluster.nodes, CANDOR)
+        self.roll_from_level_3(databases=1, users=1)
         self.assert_refused("upgrade finish", "hold place", ANN)
         self.assert_refused("upgrade finish", "expiry set", "--trash", "30d", "--junk", "never")
         self.finish()

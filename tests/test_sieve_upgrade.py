@@ -1,7 +1,7 @@
 """Sieve's later extensions wait for the level. The older build is in target/previous-level."""
 
 from harness.case import ClusterCase
-from harness.cluster import CANDOR, address
+from harness.cluster import address
 from harness.sieve import ManageSieve
 from harness.system import wait_until
 from test_upgrades import Steps
@@ -11,8 +11,7 @@ class Upgrade(Steps, ClusterCase):
     uses_etcd = True
 
     def test_no_script_is_stored_that_an_older_node_could_not_run(self):
-        self.start_older(databases=1, users=1)
-        self.replace(self.cluster.nodes, CANDOR)
+        self.roll_from_level_3(databases=1, users=1)
         session = ManageSieve(self.cluster.nodes[0], address(0))
         self.assertNotIn("regex", session.ok("CAPABILITY"))
         for extension in ("regex", "ihave"):

@@ -43,6 +43,20 @@ class Steps:
         with by_older_build():
             self.start(**options).wait_healthy()
         self.old_level = self.upgrade()["level"]
+        self.new_level = self.old_level + 1
+
+    def start_at_level_3(self, **options):
+        """As release 0.2.0 would. Such nodes link to the older build, but not to this one."""
+        with mock.patch.dict(os.environ, CANDOR_BUILD_LEVEL="3"), mock.patch("harness.cluster.CANDOR", str(BUILT)):
+            self.start(**options).wait_healthy()
+        self.assertEqual(self.upgrade()["level"], 3)
+        self.old_level, self.new_level = 3, 5
+
+    def roll_from_level_3(self, **options):
+        """All nodes run this build, and the cluster is still at level 3."""
+        self.start_at_level_3(**options)
+        for build in (OLDER, CANDOR):
+            self.replace(self.cluster.nodes, build)
 
     def upgrade(self):
         return self.cluster.living().admin("GET", "/v1/upgrade")
@@ -62,9 +76,9 @@ class Steps:
     def finish(self):
         wait_until(lambda: self.cluster.command("upgrade finish").returncode == 0, self.upgrade)
         for node in self.cluster.nodes:
-            wait_until(lambda node=node: has_level(node.data, self.old_level + 1), f"node {node.id}'s level")
+            wait_until(lambda node=node: has_level(node.data, self.new_level), f"node {node.id}'s level")
         upgrade = self.upgrade()
-        self.assertEqual((upgrade["level"], upgrade["databases_behind"]), (self.old_level + 1, []))
+        self.assertEqual((upgrade["level"], upgrade["databases_behind"]), (self.new_level, []))
 
     def assert_finish_is_refused(self, reason):
         def is_refused():

@@ -19,10 +19,17 @@ const VERSION: &str = concat!(
     env!("BUILT_FROM_COMMIT"),
     ")"
 );
-const LEVEL: u64 = candor_mail::LEVEL - cfg!(feature = "previous-level") as u64;
+
+/// The highest format level. The tests' stand-in for an earlier release has a lower one.
+fn level() -> anyhow::Result<u64> {
+    if !cfg!(feature = "previous-level") {
+        return Ok(candor_mail::LEVEL);
+    }
+    Ok(std::env::var("CANDOR_BUILD_LEVEL").map_or(Ok(candor_mail::LEVEL - 1), |it| it.parse())?)
+}
 
 fn run() -> anyhow::Result<()> {
-    let (version, level) = (VERSION.to_owned(), LEVEL);
+    let (version, level) = (VERSION.to_owned(), level()?);
     candor_cluster::Build { version, level }.declare();
     #[cfg(feature = "sabotage")]
     sabotage::switch_on()?;
