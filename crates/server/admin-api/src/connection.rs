@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
+use candor_cluster::requester::Effect;
 use candor_protocol::{Caller, Transport};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,8 +18,10 @@ use socket2::{Socket, TcpKeepalive};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// What a client has sent behind a request that took this long is too old to be run.
 const SLOW_REQUEST: Duration = Duration::from_secs(2);
-/// After this silence, an edit of an account waits until the kernel has heard from the client again.
+/// After this silence, a change waits until the kernel has heard from the client again.
 const MAX_SILENCE: Duration = Duration::from_millis(100);
+/// The same for a change that only adds. A client that answers [`CLOSE_WATCH`] never reaches it.
+const MAX_SILENCE_FOR_ADDING: Duration = Duration::from_millis(1500);
 /// HTTP has no way to ask whether a client is still there, so the kernel does.
 const CLOSE_WATCH: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(1))
@@ -28,7 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Longer than [`CLOSE_WATCH`] takes to end the connection.
 const MAX_LOOKS: u32 = 500;
 
-/// The client of a request that edits an account.
+/// The client of a request.
 #[derive(Clone)]
 pub(super) struct Operator(Arc<Socket>);
 
@@ -36,21 +39,36 @@ impl Operator {
     pub fn address(&self) -> Option<std::net::IpAddr> {
         Some(self.0.peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
-}
 
-impl Caller for Operator {
-    async fn still_waits(&mut self, awake: Duration) -> bool {
-        // It fails only for a connection that has ended.
-        _ = self.0.set_tcp_keepalive(&CLOSE_WATCH);
+    /// No sign of life counts that is older than `awake`.
+    pub async fn is_there(&self, effect: Effect, awake: Duration) -> bool {
+        let max_silence = match effect {
+            Effect::OnlyAdds => MAX_SILENCE_FOR_ADDING,
+            Effect::MayUndoLaterWork => MAX_SILENCE,
+        };
         let asked = Instant::now();
-        for _ in 0..MAX_LOOKS {
+        for look in 0..MAX_LOOKS {
             let silence = candor_cluster::silence_of(&*self.0).unwrap_or_default();
-            if silence < MAX_SILENCE.min(awake.saturating_add(asked.elapsed())) {
+            if silence < max_silence.min(awake.saturating_add(asked.elapsed())) {
                 return true;
+            } else if look == 0 {
+                self.watch();
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
         false
+    }
+
+    fn watch(&self) {
+        // It fails only for a connection that has ended.
+        _ = self.0.set_tcp_keepalive(&CLOSE_WATCH);
+    }
+}
+
+impl Caller for Operator {
+    async fn still_waits(&mut self, awake: Duration) -> bool {
+        self.watch();
+        self.is_there(Effect::MayUndoLaterWork, awake).await
     }
 }
 
@@ -66,6 +84,8 @@ pub async fn serve(stream: impl Transport, socket: Socket, router: Router) -> hy
                 let close = HeaderValue::from_static("close");
                 response.headers_mut().insert(CONNECTION, close);
             }
+            // Or a client that pipelines its requests would keep a thread from the mail.
+            tokio::task::yield_now().await;
             io::Result::Ok(response)
         }
     });

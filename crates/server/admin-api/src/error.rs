@@ -36,6 +36,12 @@ pub enum ApiError {
         "too few nodes have saved the revocation, so a restore of etcd could undo it. Repeat this once half of the nodes are up"
     )]
     RevocationUnsaved,
+    #[error("the request's sender shows no sign of life, so nothing was changed")]
+    SenderSilent,
+    #[error("the request's body did not arrive within {0} s")]
+    SlowBody(u64),
+    #[error("the request's body is over {0} bytes long, or was cut off")]
+    LongBody(usize),
     #[error("a token named {0} exists already; revoke it first")]
     TokenExists(String),
     #[error("no token has that name")]
@@ -127,7 +133,9 @@ impl IntoResponse for ApiError {
         let code = match &self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::NotOperator(_) | Self::BeyondRole { .. } => StatusCode::FORBIDDEN,
-            Self::TokenUnchecked => StatusCode::SERVICE_UNAVAILABLE,
+            Self::TokenUnchecked | Self::SenderSilent => StatusCode::SERVICE_UNAVAILABLE,
+            Self::SlowBody(_) => StatusCode::REQUEST_TIMEOUT,
+            Self::LongBody(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TokenExists(_) => StatusCode::CONFLICT,
             Self::NoSuchToken => StatusCode::NOT_FOUND,
             Self::Name(error) => error.status(),

@@ -1,7 +1,9 @@
 //! `GET /metrics`: this node alone, since Prometheus asks every node.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderName;
 use axum::http::header::CONTENT_TYPE;
@@ -13,11 +15,12 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tokio::time::{Duration, Instant};
 
 use super::{Admin, Shared};
 
 /// Each set of files, by what it is for.
-pub type Certificates = Vec<(&'static str, std::sync::Arc<dyn candor_tls::Reload>)>;
+pub type Certificates = Vec<(&'static str, Arc<dyn candor_tls::Reload>)>;
 
 /// The clients of one listener.
 #[derive(Clone, Default)]
@@ -27,6 +30,8 @@ pub struct Connections {
     pub refused: Counter,
 }
 
+const REST_PER_WORK: u32 = 9;
+const MAX_REST: Duration = Duration::from_secs(1);
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Labels = Vec<(&'static str, String)>;
@@ -178,14 +183,38 @@ const COPY_COUNTERS: &[CopyFigure] = &[
     }),
 ];
 
-pub async fn scrape(State(admin): Shared) -> ([(HeaderName, &'static str); 1], String) {
+/// The last text, when its making began, and when the next one's may.
+#[derive(Default)]
+pub(crate) struct LastScrape(tokio::sync::Mutex<Option<(String, Instant, Instant)>>);
+
+/// It needs no token, so a flood of them must not take a thread from the mail. Those that wait
+/// together share one text, and none gets a text from before it asked.
+pub(crate) async fn scrape(
+    State(admin): Shared,
+    Extension(last): Extension<Arc<LastScrape>>,
+) -> ([(HeaderName, &'static str); 1], String) {
+    let (asked, mut last) = (Instant::now(), last.0.lock().await);
+    match &*last {
+        Some((text, began, _)) if *began > asked => {
+            return ([(CONTENT_TYPE, FORMAT)], text.clone());
+        }
+        Some((.., rested)) => tokio::time::sleep_until(*rested).await,
+        None => {}
+    }
+    let (began, text) = (Instant::now(), make_text(&admin).await);
+    let rest = (REST_PER_WORK * began.elapsed()).min(MAX_REST);
+    *last = Some((text.clone(), began, Instant::now() + rest));
+    ([(CONTENT_TYPE, FORMAT)], text)
+}
+
+async fn make_text(admin: &Admin) -> String {
     let mut registry = Registry::with_prefix("candor");
-    add_links(&mut registry, &admin);
-    add_suspects(&mut registry, &admin);
-    add_certificates(&mut registry, &admin);
-    add_calls(&mut registry, &admin);
-    add_load(&mut registry, &admin);
-    super::operation_metrics::add(&mut registry, &admin);
+    add_links(&mut registry, admin);
+    add_suspects(&mut registry, admin);
+    add_certificates(&mut registry, admin);
+    add_calls(&mut registry, admin);
+    add_load(&mut registry, admin);
+    super::operation_metrics::add(&mut registry, admin);
     super::archive::add_metrics(&mut registry, admin.host());
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
@@ -209,7 +238,7 @@ pub async fn scrape(State(admin): Shared) -> ([(HeaderName, &'static str); 1], S
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
-    ([(CONTENT_TYPE, FORMAT)], text)
+    text
 }
 
 fn gauges(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, f64) + use<> {

@@ -19,6 +19,7 @@ use crate::{Admin, ApiError, Shared};
 pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
 const TOKENS_LEVEL: u64 = 4;
 const PREFIX: &str = "candor_";
+const MIN_SECRET_DIGITS: usize = 32;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_TOKENS: usize = 500;
 /// A revoked one's hash is kept for ever, in a record that must fit in etcd.
@@ -104,6 +105,16 @@ impl Admin {
             Some(())
         };
         tokio::time::timeout(RECHECK_TIMEOUT, recheck).await == Ok(Some(()))
+    }
+}
+
+/// Cuts the path off where it has a token, as when an operator gives that in place of its name.
+pub(crate) fn without_secret(path: &str) -> &str {
+    let is_secret =
+        |text: &str| text.bytes().take_while(u8::is_ascii_hexdigit).count() >= MIN_SECRET_DIGITS;
+    match path.split_once(PREFIX) {
+        Some((_, rest)) if is_secret(rest) => &path[..path.len() - rest.len()],
+        _ => path,
     }
 }
 

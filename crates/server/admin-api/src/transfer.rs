@@ -4,8 +4,8 @@ use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
-use candor_mail::{Answer, Change, Operation, Query, Refusal, Uses};
+use axum::http::{Extensions, HeaderMap, StatusCode};
+use candor_mail::{Answer, Change, Operation, Query, Refusal, Step, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::Operator;
 use super::error::parse_body;
+use super::routes::TransferCall;
 use super::{ApiError, Shared};
 
 /// The bodies are the nodes' own calls and answers, so the command must be of the node's release.
@@ -31,7 +32,7 @@ pub(super) async fn call(
     Path(address): Path<String>,
     headers: HeaderMap,
     body: Bytes,
-) -> Result<Vec<u8>, ApiError> {
+) -> Result<(Extensions, Vec<u8>), ApiError> {
     if headers.get(CONTENT_TYPE).is_none_or(|it| it != MEDIA_TYPE) {
         let rule = format!("use the `candor` command of this node's release ({MEDIA_TYPE})");
         return Err(ApiError::BadRequest(rule));
@@ -54,6 +55,10 @@ pub(super) async fn call(
             "run `candor upgrade finish` first".into(),
         ));
     }
+    let mut notes = Extensions::new();
+    if let Some(kind) = kind_of(&operation) {
+        notes.insert(kind);
+    }
     let name = address.parse()?;
     let mut answer = admin.service.ask(&name, operation.clone()).await;
     // These are the answers at an account's new name.
@@ -64,7 +69,29 @@ pub(super) async fn call(
             Err(refusal) => Err(refusal),
         };
     }
-    Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
+    let answer = postcard::to_stdvec(&answer).expect("an answer can be encoded");
+    Ok((notes, answer))
+}
+
+/// `None` for a change that is an order of its own, and so always leaves an event.
+fn kind_of(operation: &Operation) -> Option<TransferCall> {
+    match operation {
+        Operation::Query(_) => Some(TransferCall::Reading),
+        Operation::Change(Change::Transfer {
+            step: Step::Unhide(_),
+            ..
+        }) => None,
+        Operation::Change(
+            Change::Transfer { .. }
+            | Change::Upload { .. }
+            | Change::EditScripts(_)
+            | Change::KeepUidls { .. }
+            | Change::Subscribe { .. }
+            | Change::Unsubscribe { .. }
+            | Change::SetUses { .. },
+        ) => Some(TransferCall::Copying),
+        Operation::Change(_) => None,
+    }
 }
 
 fn is_for_transfers(operation: &Operation) -> bool {

@@ -9,6 +9,7 @@ mod layout;
 mod levels;
 mod links;
 mod membership;
+pub mod requester;
 mod storage_secret;
 mod ticks;
 

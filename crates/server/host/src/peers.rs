@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use candor_archive::UnixMs;
+use candor_cluster::requester::{Effect, is_still_wanted};
 use candor_cluster::{Keyring, Lane, LinkHandler};
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Operation};
@@ -103,6 +104,10 @@ impl Host {
     /// Ends when the node responds, says that it could not, or its link goes down.
     /// The caller bounds the wait.
     pub(crate) async fn ask(&self, node: NodeId, question: Question) -> Response {
+        let is_order = matches!(question, Question::Force(..) | Question::Disk(..));
+        if is_order && !is_still_wanted(Effect::MayUndoLaterWork).await {
+            return Response::Nothing;
+        }
         let (sender, receiver) = oneshot::channel();
         if node == self.me() {
             if let Some((database, work)) = self.sort(question, 0, Asker::Here(sender)) {

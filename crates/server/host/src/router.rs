@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use candor_cluster::requester::{Effect, is_still_wanted};
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CallId, Refusal, Reply, Request};
+use candor_mail::{Call, CallId, Change, Operation, Refusal, Reply, Request};
 use candor_router::{Event, Links, PendingCall, Route, Step, Way};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -38,6 +39,21 @@ pub(crate) struct AlwaysWaiting;
 impl Caller for AlwaysWaiting {
     async fn still_waits(&mut self, _: Duration) -> bool {
         true
+    }
+}
+
+/// Whether an operator who has asked for this still wants it.
+async fn is_wanted(request: &Request) -> bool {
+    let Operation::Change(change) = &request.operation else {
+        return true;
+    };
+    let reverses_a_decision = matches!(
+        change,
+        Change::ReviveAccount { .. } | Change::ConfirmAccounts | Change::GiveUpAccounts { .. }
+    );
+    match change.is_destructive() || reverses_a_decision {
+        true => is_still_wanted(Effect::MayUndoLaterWork).await,
+        false => is_still_wanted(Effect::OnlyAdds).await,
     }
 }
 
@@ -130,7 +146,7 @@ impl Host {
                 Step::Send(way, id) => {
                     let asked = Instant::now();
                     // Asked after the id was made, so the client outlasted the position that it names.
-                    if !caller.still_waits(self.surely_awake()).await {
+                    if !caller.still_waits(self.surely_awake()).await || !is_wanted(request).await {
                         return Err(pending.call.failure(Refusal::Unavailable));
                     }
                     let probed = asked.elapsed().min(probe_allowance);

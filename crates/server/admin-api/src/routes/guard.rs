@@ -15,13 +15,20 @@ use candor_events::{Client, Event, EventId, Kind, Outcome, clipped};
 use candor_mail::Address;
 use parking_lot::Mutex;
 
+use super::sender::Sender;
 use super::{About, Role};
 use crate::connection::Operator;
 use crate::{Admin, ApiError};
 
-/// A migration calls this thousands of times for one account.
-const CHATTY_PATH: &str = "/v1/users/{address}/transfer";
-const CHATTY_EVENT_INTERVAL: Duration = Duration::from_secs(60);
+const TRANSFER_EVENT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// In a response, a kind of call that one command makes thousands of times for an account. Each kind
+/// leaves one event a minute.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TransferCall {
+    Reading,
+    Copying,
+}
 
 /// Whose token a request came with.
 #[derive(Clone)]
@@ -50,8 +57,8 @@ pub(super) struct Guard {
     admin: Arc<Admin>,
     about: About,
     parameters: Vec<String>,
-    /// For [`CHATTY_PATH`]: when each token's last event for each account was.
-    recorded: Mutex<BTreeMap<(String, String), Instant>>,
+    /// When the last event was, by token, path and kind of call.
+    recorded: Mutex<BTreeMap<(String, String, TransferCall), Instant>>,
 }
 
 pub(super) async fn check(
@@ -68,26 +75,28 @@ pub(super) async fn check(
         return Ok(next.run(request).await);
     }
     let header = request.headers().get(AUTHORIZATION);
-    let holder = match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
-            guard.admin.holder_of(token, about.role).await?
-        }
+    let token = match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => token.to_owned(),
         _ => return Err(ApiError::BadToken),
     };
+    let holder = guard.admin.holder_of(&token, about.role).await?;
+    let connection = request.extensions().get::<Operator>().cloned();
+    let connection = connection.expect("`serve` gives each request its client");
     let parts = request
         .extract_parts::<Path<BTreeMap<String, String>>>()
         .await;
     let mut action = Action {
         guard: &guard,
         account: parts.ok().and_then(|it| it.get("address")?.parse().ok()),
-        path: clipped(request.uri().path().as_bytes()).into(),
+        path: clipped(crate::tokens::without_secret(request.uri().path()).as_bytes()).into(),
         client: Client {
             protocol: "admin",
-            address: request.extensions().get().and_then(Operator::address),
+            address: connection.address(),
             ..Client::default()
         },
         token: holder.name.clone(),
         status: None,
+        transfer_call: None,
         noted: NotedAccount::default(),
     };
     let began = Instant::now();
@@ -95,15 +104,26 @@ pub(super) async fn check(
     let response = match allowed.and_then(|()| guard.check_parameters(&request)) {
         Ok(()) => {
             request.extensions_mut().insert(holder);
-            NOTED_ACCOUNT
-                .scope(action.noted.clone(), next.run(request))
-                .await
+            let sender = Sender {
+                admin: guard.admin.clone(),
+                connection,
+                token,
+                role: about.role,
+            };
+            let work = async {
+                match about.method {
+                    Method::GET => Ok(next.run(request).await),
+                    _ => sender.run(request, about.max_body_bytes, next).await,
+                }
+            };
+            (NOTED_ACCOUNT.scope(action.noted.clone(), work).await).into_response()
         }
         Err(error) => error.into_response(),
     };
     if let Some(Subject(account)) = response.extensions().get() {
         action.account = Some(account.clone());
     }
+    action.transfer_call = response.extensions().get().copied();
     action.status = Some(response.status());
     timings::note(Operation::Admin, action.outcome(), began.elapsed());
     Ok(response)
@@ -153,9 +173,9 @@ impl Guard {
         )))
     }
 
-    fn is_repeat(&self, token: &str, path: &str) -> bool {
-        let (mut recorded, key) = (self.recorded.lock(), (token.into(), path.into()));
-        let is_fresh = |time: &Instant| time.elapsed() < CHATTY_EVENT_INTERVAL;
+    fn is_repeat(&self, token: &str, path: &str, call: TransferCall) -> bool {
+        let (mut recorded, key) = (self.recorded.lock(), (token.into(), path.into(), call));
+        let is_fresh = |time: &Instant| time.elapsed() < TRANSFER_EVENT_INTERVAL;
         let is_repeat = recorded.get(&key).is_some_and(is_fresh);
         if !is_repeat {
             recorded.retain(|_, it| is_fresh(it));
@@ -173,6 +193,7 @@ struct Action<'a> {
     client: Client,
     token: String,
     status: Option<StatusCode>,
+    transfer_call: Option<TransferCall>,
     noted: NotedAccount,
 }
 
@@ -190,9 +211,8 @@ impl Action<'_> {
 impl Drop for Action<'_> {
     fn drop(&mut self) {
         let about = &self.guard.about;
-        if about.method == Method::GET
-            || (about.path == CHATTY_PATH && self.guard.is_repeat(&self.token, &self.path))
-        {
+        let is_repeat = |call| self.guard.is_repeat(&self.token, &self.path, call);
+        if about.method == Method::GET || self.transfer_call.is_some_and(is_repeat) {
             return;
         }
         if let Some((first_address, name)) = self.noted.get() {

@@ -4,6 +4,7 @@
 mod guard;
 mod openapi;
 mod schema;
+mod sender;
 mod signature;
 mod table;
 
@@ -18,9 +19,11 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::Admin;
-pub(crate) use guard::{Holder, Subject, note_account};
+pub(crate) use guard::{Holder, Subject, TransferCall, note_account};
 pub(crate) use signature::Encoded;
 use signature::Signature;
+
+const MAX_BODY_BYTES: usize = 2 << 20;
 
 /// Who may call a route. Each role may do all that the earlier ones may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +52,7 @@ struct About {
     path: &'static str,
     role: Role,
     summary: &'static str,
+    max_body_bytes: usize,
     /// These are JSON schemas.
     query: Option<fn() -> Value>,
     body: Option<fn() -> Value>,
@@ -75,11 +79,13 @@ where
             path,
             role,
             summary,
+            max_body_bytes: MAX_BODY_BYTES,
             query,
             body: None,
             answer,
         },
-        handler: on(filter, handler),
+        // The guard has read the body, within the route's limit.
+        handler: on(filter, handler).layer(DefaultBodyLimit::disable()),
     }
 }
 
@@ -90,11 +96,9 @@ impl Route {
         self
     }
 
-    pub fn takes_up_to(self, bytes: usize) -> Self {
-        Self {
-            handler: self.handler.layer(DefaultBodyLimit::max(bytes)),
-            ..self
-        }
+    pub fn takes_up_to(mut self, bytes: usize) -> Self {
+        self.about.max_body_bytes = bytes;
+        self
     }
 
     /// For the handler's `Extension`.

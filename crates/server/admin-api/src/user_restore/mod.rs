@@ -78,7 +78,8 @@ pub(super) async fn run(
     let runtime = admin.host().archive().ok_or(ApiError::NoArchive)?.1.clone();
     // It ends with its request, when the set is dropped.
     let mut task = tokio::task::JoinSet::new();
-    task.spawn_on(restore(admin, address, at, same_owner), &runtime);
+    let work = candor_cluster::requester::inherited(restore(admin, address, at, same_owner));
+    task.spawn_on(work, &runtime);
     match task.join_next().await {
         Some(Ok(outcome)) => outcome.map(Json),
         _ => Err(Refusal::Unavailable.into()),

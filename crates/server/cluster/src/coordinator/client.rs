@@ -19,6 +19,7 @@ use super::upkeep::Warnings;
 use super::watching::slowdown;
 use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
+use crate::requester::{Effect, is_still_wanted};
 
 /// For a whole call, however many round trips it takes.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -330,7 +331,13 @@ impl Coordinator {
         transaction: &Transaction,
         deadline: Instant,
     ) -> Result<Values, CoordinatorError> {
-        let access = Access::of(transaction);
+        let asked = Instant::now();
+        if transaction.swap.is_some() && !is_still_wanted(Effect::MayUndoLaterWork).await {
+            let why = "the request's sender has left, or its token is no longer known to be valid";
+            return Err(CoordinatorError::unavailable(why));
+        }
+        // The wait for the sender is not the coordinator's fault.
+        let (access, deadline) = (Access::of(transaction), deadline + asked.elapsed());
         let call = self
             .0
             .queue
