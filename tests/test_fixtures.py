@@ -164,6 +164,7 @@ class NamedAtLevel4(Grown):
 
 class Interrupted(FixtureCase):
     fixture = "633bdd2-interrupted"
+    was_archive_claimed = False
 
     def test_work_that_was_cut_off_ends_as_it_would_have(self):
         self.unpack(self.fixture)
@@ -190,12 +191,16 @@ class Interrupted(FixtureCase):
             self.assertEqual(arrived[part], wanted[part], part)
 
         self.assert_every_folder_takes_mail()
+        if self.was_archive_claimed:
+            # As after any restore of etcd.
+            self.succeed("archive claim")
         self.succeed("archive flush")
         self.assert_copies_identical()
 
 
 class InterruptedAtLevel4(Interrupted):
     fixture = "658b3b48-interrupted"
+    was_archive_claimed = True
 
 
 class GoingBack(FixtureCase):

@@ -139,6 +139,7 @@ class Forced(Retaining, SetAsideCase):
 
 class Expiry(Retaining, Steps, ClusterCase):
     def test_both_wait_for_the_upgrade_and_a_slip_of_the_unit_changes_nothing(self):
+        self.uses_etcd = True
         self.roll_from_level_3(databases=1, users=1)
         self.assert_refused("upgrade finish", "hold place", ANN)
         self.assert_refused("upgrade finish", "expiry set", "--trash", "30d", "--junk", "never")
