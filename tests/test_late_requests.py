@@ -38,7 +38,8 @@ class Abandoned(RolesCase):
         ]
 
         def state():
-            return [sleeper.admin("GET", f"/v1/{it}") for it in ("expiry", "default-folders", "users", "tokens", "repair")]
+            parts = ("expiry", "default-folders", "users", "tokens", "repair")
+            return [sleeper.admin("GET", f"/v1/{it}") for it in parts]
 
         before = state()
         sleeper.pause()
@@ -105,12 +106,12 @@ class Audit(RolesCase):
 class Scrapes(RolesCase):
     def test_mail_flows_beside_pipelined_scrapes(self):
         self.start(databases=12, users=1).wait_healthy()
-        node = self.cluster.nodes[0]
+        node, scrapes = self.cluster.nodes[0], b"GET /metrics HTTP/1.1\r\n\r\n" * 1000
         with contextlib.ExitStack() as cleanup:
             for _ in range(100):
                 client = connect(node.entry["admin"], 90)
                 cleanup.callback(client.shutdown, socket.SHUT_RDWR)
-                threading.Thread(target=pour, args=[client, b"GET /metrics HTTP/1.1\r\n\r\n" * 1000], daemon=True).start()
+                threading.Thread(target=pour, args=[client, scrapes], daemon=True).start()
                 threading.Thread(target=drain, args=[client], daemon=True).start()
             began = time.monotonic()
             for number in range(10):

@@ -53,7 +53,7 @@ class Steps:
         self.old_level, self.new_level = 3, 5
 
     def roll_from_level_3(self, **options):
-        """All nodes run this build, and the cluster is still at level 3. It needs etcd, since `candor dev` stays old."""
+        """All nodes run this build, in a cluster that is still at level 3. It needs etcd: `candor dev` stays old."""
         self.start_at_level_3(**options)
         for build in (OLDER, CANDOR):
             self.replace(self.cluster.nodes, build)

@@ -143,5 +143,6 @@ def names_and_holds(cluster: Cluster, users: list[str]) -> dict[str, Any]:
         with contextlib.closing(node.imap(user)) as session, contextlib.closing(Pop3(node.entry["pop3"], user)) as pop3:
             session.ok("EXAMINE INBOX")
             commands = ("STATUS INBOX (MAILBOXID)", "UID FETCH 1:* (EMAILID SAVEDATE)")
-            state[user] = [repr(pop3.listing("UIDL")), *(it.decode() for line in commands for it in session.ok(line).untagged)]
+            state[user] = [repr(pop3.listing("UIDL"))]
+            state[user] += [it.decode() for line in commands for it in session.ok(line).untagged]
     return state
