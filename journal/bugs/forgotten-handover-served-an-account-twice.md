@@ -11,6 +11,7 @@ We had called this impossible to fix, but the target's table has the handover.
 - A table keeps the count of skips at which it was last known to be right, and the database serves no slot at any other count. The count lies in a closure that has ended,
   so nothing new is stored, and this holds at every level.
 - If the plan leaves the database no handover, it is settled without its partners. So after a finished growth, one dead database holds up no other.
+- A first version served nothing until it had saved that. A lost page of receipts then stopped reads too, so the active now also remembers the order.
 - The model then found two owners once more: an order to settle that came late, after the disks had forgotten a second time. From level 5 on, that order names the count.
 - A source deletes moved accounts only once etcd has noted the target's commits. Otherwise a target that forgot them would have opened empty slots, and bounced their mail. That case is from reading.
 

@@ -45,6 +45,9 @@ pub(super) struct KnownSlots {
     table: Option<SlotTable>,
     /// What `has_grown` said when this active read the table, if it has.
     read_with: Option<bool>,
+    /// This active has been told that its start forgot no handover. That holds even if a lost page
+    /// keeps it from saving the order, so mail can still be read.
+    has_forgotten_nothing: bool,
 }
 
 enum Verdict {
@@ -58,6 +61,13 @@ impl KnownSlots {
     /// For a copy that begins or ceases to serve.
     pub fn restart(&mut self) {
         (self.table, self.read_with) = (None, None);
+        self.has_forgotten_nothing = false;
+    }
+
+    fn note_order(&mut self, order: SlotOrder, now: Tenure) {
+        let settled_in = self.table.as_ref().and_then(|it| it.settled_in);
+        self.has_forgotten_nothing |= settled_in == Some(now.timeline)
+            && [SlotOrder::Settle, SlotOrder::SettleAt { skips: now.skips }].contains(&order);
     }
 
     fn is_read(&self) -> bool {
@@ -75,6 +85,7 @@ impl KnownSlots {
             None if self.read_with == Some(false) => return Verdict::Served,
             _ if request.is_about_database() && !lists_own_accounts => return Verdict::Served,
             Some(table) if table.is_settled(now.timeline, now.skips) => table,
+            Some(table) if self.has_forgotten_nothing => table,
             _ => return Verdict::Unsettled,
         };
         if lists_own_accounts {
@@ -183,10 +194,16 @@ impl Database {
 
     fn take_handover_step(&mut self, attempt: &Attempt) -> Result<Reply> {
         let job = self.jobs.get_mut(&attempt.id).expect("it is running");
-        let Operation::Change(change @ Change::Handover(_, step)) = &job.call.request.operation
+        let Operation::Change(change @ Change::Handover(timeline, step)) =
+            &job.call.request.operation
         else {
             unreachable!("it is a step of a handover");
         };
+        if let HandoverStep::Order(order, _) = step
+            && *timeline == attempt.time.timeline
+        {
+            self.slots.note_order(*order, attempt.time.tenure());
+        }
         let (reply, table) = self.replica.write(attempt.id, |pages| {
             let reply =
                 request::change(pages, &job.call, change, attempt.time, self.stride, false)?;

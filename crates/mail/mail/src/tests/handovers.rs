@@ -246,6 +246,10 @@ fn a_release_wakes_idlers_repeats_receipts_and_outlives_the_loss_of_their_page()
 
     trio.has_grown.set();
     trio.lose(&[Tree::fixed(1).root()]);
+    // All three copies have restarted, so they may have forgotten a handover.
+    assert_eq!(trio.ask(ANN, Query::Usage), Err(Refusal::NotBegun));
+    let settled = trio.change(BOB, order(SlotOrder::Settle));
+    assert_eq!(settled, Err(Refusal::Unavailable));
     assert_eq!(trio.ask(ANN, Query::Usage), moved);
 }
 
