@@ -26,6 +26,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         false
     }
 
+    /// Whether the client can have gone though [`Self::has_hung_up`] is false, as over any network.
+    fn can_be_left_unseen(&self) -> bool {
+        false
+    }
+
     /// How long ago the other end was last heard. A process that was paused can't tell that itself.
     fn silence(&self) -> Duration {
         Duration::ZERO

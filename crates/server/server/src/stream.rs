@@ -78,6 +78,10 @@ impl Transport for ClientStream {
         !events.is_ok_and(|events| events.is_empty())
     }
 
+    fn can_be_left_unseen(&self) -> bool {
+        true
+    }
+
     fn silence(&self) -> Duration {
         let silence = self.socket().ok().and_then(candor_cluster::silence_of);
         silence.unwrap_or_default()

@@ -57,7 +57,8 @@ pub enum Change {
     Append { folder: String, message: NewMessage },
     /// `Appended`, for the first message. The others have the UIDs that follow.
     AppendBatch { folder: String, batch: NewBatch },
-    /// `Stored`. UIDs that do not exist are passed over.
+    /// `Stored`. UIDs that do not exist are passed over. With `unchanged_since` they are conflicts, if
+    /// they are below the `uid_next` of the request's watch.
     Store {
         folder: FolderId,
         uids: UidSet,
@@ -161,8 +162,26 @@ pub enum Change {
     EditNames(NameEdit),
     /// Like `CreateAccounts`. Each gets these folders. From level 4 on.
     CreateAccountsWith(Vec<(Address, Account)>, Vec<DefaultFolder>),
+    /// `Expunged`. Removes those of the messages that exist, whatever their flags. From level 5 on.
+    Remove { folder: FolderId, uids: UidSet },
+    /// Like `Copy`, but refused with `NoSuchMessage` unless all of them exist. From level 5 on.
+    CopyAll {
+        folder: FolderId,
+        uids: UidSet,
+        to: String,
+        remove: bool,
+    },
+    /// Like `Expunge`. But if one of the messages may have come or changed after `known`, it removes
+    /// none and answers `Done`. From level 5 on.
+    ExpungeKnown {
+        folder: FolderId,
+        uids: Option<UidSet>,
+        known: ModSeq,
+    },
 }
 
+/// From this level on, a command's check and its change are one [`Change`].
+pub const CHECKED_CHANGES_LEVEL: u64 = 5;
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
 const LEVEL_OF_SHARED_COMMITS: u64 = 4;
 pub const MAX_FLAG_CHANGES: usize = 64;
@@ -191,6 +210,8 @@ impl Change {
             | Self::SetQuota { .. }
             | Self::DeleteAccount
             | Self::DeleteFolder { .. }
+            | Self::Remove { .. }
+            | Self::ExpungeKnown { .. }
             | Self::RenameFolder { .. }
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. }
@@ -208,7 +229,9 @@ impl Change {
             Self::Transfer { step, .. } => {
                 matches!(step, Step::Begin { .. } | Step::Discard { .. })
             }
-            Self::Copy { remove, .. } | Self::CopyEach { remove, .. } => *remove,
+            Self::Copy { remove, .. }
+            | Self::CopyAll { remove, .. }
+            | Self::CopyEach { remove, .. } => *remove,
             Self::Retention(change) => change.is_destructive(),
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.

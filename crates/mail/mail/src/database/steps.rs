@@ -401,6 +401,8 @@ fn frees_mail(change: &Change) -> bool {
     matches!(
         change,
         Change::Expunge { .. }
+            | Change::ExpungeKnown { .. }
+            | Change::Remove { .. }
             | Change::Retention(RetentionChange::Expire { .. })
             | Change::GiveUp { .. }
             | Change::GiveUpHidden(_)

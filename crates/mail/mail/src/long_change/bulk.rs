@@ -29,6 +29,17 @@ use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 /// million close ones.
 const MAX_SET_BYTES: usize = CHUNK_BYTES - flags::MAX_KEYWORDS_BYTES - 1024;
 
+/// Refuses a set unless it and each of its subsets fit in a record.
+fn storable(mut uids: UidSet) -> Result<UidSet> {
+    // Without runs, no subset is longer than the set.
+    uids.remove_run_compression();
+    if uids.serialized_size() > MAX_SET_BYTES {
+        return Err(Stop::over_limit("too many messages are named at once"));
+    }
+    uids.optimize();
+    Ok(uids)
+}
+
 impl Advance {
     /// For a change that has been admitted already, and will add so much to the disk.
     pub fn admitted(disk_bytes: u64) -> Self {
@@ -122,6 +133,18 @@ impl Plan {
         Self::new(&folder, uids, Action::Expunge, false)
     }
 
+    /// Expunges those that exist, however they are flagged.
+    pub fn remove(
+        pages: &mut dyn ReadPages,
+        mailbox: &Mailbox,
+        folder: FolderId,
+        uids: &UidSet,
+    ) -> Result<Self> {
+        let folder = mailbox.folder(pages, folder)?;
+        let uids = mailbox.marked_among(pages, &folder, Mark::Present, uids)?;
+        Self::expunge_present(&folder, uids)
+    }
+
     /// Expunges one message, however it is flagged.
     pub fn give_up(
         pages: &mut dyn ReadPages,
@@ -139,25 +162,38 @@ impl Plan {
         Self::new(folder, uids, Action::Expunge, false)
     }
 
-    fn new(
-        folder: &FolderState,
-        mut uids: UidSet,
-        action: Action,
-        needs_survey: bool,
-    ) -> Result<Self> {
-        // Without runs, no subset is longer than the set.
-        uids.remove_run_compression();
-        if uids.serialized_size() > MAX_SET_BYTES {
-            return Err(Stop::over_limit("too many messages are named at once"));
-        }
-        uids.optimize();
+    fn new(folder: &FolderState, uids: UidSet, action: Action, needs_survey: bool) -> Result<Self> {
         Ok(Self {
             folder: folder.id,
-            uids,
+            uids: storable(uids)?,
             modseq: folder.next_modseq()?,
             action,
             needs_survey,
         })
+    }
+
+    /// Those of the `named` UIDs below `end` that the plan leaves out, since they are gone.
+    pub fn missing_among(&self, named: &UidSet, end: Uid) -> Result<UidSet> {
+        let mut missing = named - &self.uids;
+        missing.remove_range(end.0..);
+        // The answer may name them together with all of the others.
+        storable(&missing | &self.uids).map(|_| missing)
+    }
+
+    /// False also if the folder has changed, and the messages are too many to look at in one step.
+    pub fn is_unchanged_since(
+        &self,
+        pages: &mut dyn ReadPages,
+        mailbox: &Mailbox,
+        known: ModSeq,
+    ) -> Result<bool> {
+        let folder = mailbox.folder(pages, self.folder)?;
+        if folder.highest_modseq <= known || self.uids.is_empty() {
+            return Ok(true);
+        }
+        let (changed, unread) =
+            mailbox.matching(pages, &folder, &self.uids, &|_, modseq| modseq > known)?;
+        Ok(changed.is_empty() && unread.is_none())
     }
 
     /// Goes as far as the meter allows. If it refuses, the plan has changed nothing.

@@ -35,6 +35,9 @@ impl Change {
             | Self::StoreEach { folder, .. }
             | Self::Copy { folder, .. }
             | Self::CopyEach { folder, .. }
+            | Self::CopyAll { folder, .. }
+            | Self::Remove { folder, .. }
+            | Self::ExpungeKnown { folder, .. }
             | Self::Expunge { folder, .. } => Some(*folder),
             _ => None,
         }

@@ -158,7 +158,11 @@ pub(super) fn apply(
             let mailbox = open(pages)?;
             let edit = Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
-            return begin(pages, mailbox, Task::Messages(plan));
+            let mut start = Advance::default();
+            if let (Some(_), Some(watch)) = (unchanged_since, call.request.watch) {
+                start.conflicts = plan.missing_among(uids, watch.uid_next)?;
+            }
+            return begin_at(pages, mailbox, Task::Messages(plan), start);
         }
         Change::AppendEach { folder, messages } => {
             return add_each::append(pages, &open, folder, messages).map(Some);
@@ -180,14 +184,39 @@ pub(super) fn apply(
             uids,
             to,
             remove,
+        }
+        | Change::CopyAll {
+            folder,
+            uids,
+            to,
+            remove,
         } => {
             let mailbox = open(pages)?;
             let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
+            if matches!(change, Change::CopyAll { .. }) && plan.uids.len() < uids.len() {
+                return Err(crate::Refusal::NoSuchMessage.into());
+            }
             return begin(pages, mailbox, Task::Messages(plan));
         }
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            return expunge(pages, mailbox, plan);
+        }
+        Change::ExpungeKnown {
+            folder,
+            uids,
+            known,
+        } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            if plan.is_unchanged_since(pages, &mailbox, *known)? {
+                return expunge(pages, mailbox, plan);
+            }
+        }
+        Change::Remove { folder, uids } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::remove(pages, &mailbox, *folder, uids)?;
             return expunge(pages, mailbox, plan);
         }
         Change::Retention(change) => {

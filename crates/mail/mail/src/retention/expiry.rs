@@ -71,6 +71,7 @@ impl Mailbox<'_> {
             | Change::AppendEach { folder, .. }
             | Change::AppendBatch { folder, .. }
             | Change::Copy { to: folder, .. }
+            | Change::CopyAll { to: folder, .. }
             | Change::CopyEach { to: folder, .. } => vec![folder],
             Change::File { filings, .. } => filings.iter().map(|it| &it.folder).collect(),
             // These can pass a use to another folder.

@@ -71,6 +71,8 @@ pub struct Connection<T> {
     /// When the latest command arrived, at the earliest. Whatever it has waited for since, its client has too.
     command_began: Instant,
     has_been_probed: bool,
+    /// The present command may destroy mail that its client has not been told of.
+    pub reaches_untold_mail: bool,
     is_broken: bool,
     /// How long the present command has waited for its client to send or to read.
     pub client_time: Duration,
@@ -95,6 +97,7 @@ impl<T: Transport> Connection<T> {
             excused_bytes: 0,
             command_began: Instant::now(),
             has_been_probed: false,
+            reaches_untold_mail: false,
             is_broken: false,
             client_time: Duration::ZERO,
             selected_name: Box::default(),
@@ -145,7 +148,7 @@ impl<T: Transport> Connection<T> {
             self.out.shrink();
         }
         self.hold_nothing();
-        self.ahead_bytes = 0;
+        (self.ahead_bytes, self.reaches_untold_mail) = (0, false);
         self.skip_rest_of_command(limits).await?;
         let mut lines = 0;
         loop {
@@ -410,7 +413,8 @@ impl<T: Transport> Caller for Connection<T> {
         let silence = self.stream.silence();
         let waited = self.command_began.elapsed().max(silence);
         let is_in_doubt = self.stream.has_hung_up() || waited >= PROBE_AFTER_WAIT.min(awake);
-        if !is_in_doubt && silence < PROBE_AFTER_SILENCE {
+        let needs_proof = self.reaches_untold_mail && self.stream.can_be_left_unseen();
+        if !is_in_doubt && !needs_proof && silence < PROBE_AFTER_SILENCE {
             return true;
         }
         let asked = Instant::now();

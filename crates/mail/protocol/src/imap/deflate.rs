@@ -240,6 +240,10 @@ impl<T: Transport> Transport for Compressible<T> {
         self.stream.has_hung_up()
     }
 
+    fn can_be_left_unseen(&self) -> bool {
+        self.stream.can_be_left_unseen()
+    }
+
     fn silence(&self) -> Duration {
         self.stream.silence()
     }

@@ -18,6 +18,7 @@ pub enum Recorded {
     },
     MarkDeleted(UidSet),
     Expunge,
+    ExpungeKnown,
     FolderCreate(String),
     FolderDelete(String),
     FolderRename(String, String),
@@ -34,6 +35,9 @@ impl Recorded {
             |edit, flags: &Flags| edit != FlagEdit::Remove && flags.system & Flags::DELETED != 0;
         Some(Box::new(match change {
             Change::Copy {
+                uids, to, remove, ..
+            }
+            | Change::CopyAll {
                 uids, to, remove, ..
             } => Self::Copy {
                 uids: uids.clone(),
@@ -55,6 +59,7 @@ impl Recorded {
                 Self::MarkDeleted(marked.map(|it| it.uids.clone()).reduce(|a, b| a | b)?)
             }
             Change::Expunge { .. } => Self::Expunge,
+            Change::ExpungeKnown { .. } => Self::ExpungeKnown,
             Change::CreateFolder { name, .. } => Self::FolderCreate(name.clone()),
             Change::DeleteFolder { name } => Self::FolderDelete(name.clone()),
             Change::RenameFolder { from, to } => Self::FolderRename(from.clone(), to.clone()),
@@ -71,6 +76,7 @@ impl Recorded {
                 return None;
             }
             (_, Some(Answer::Stored { modseq: None, .. })) => return None,
+            (Self::ExpungeKnown, Some(Answer::Done)) => return None,
             (Self::Copy { uids, to, is_move }, _) => {
                 let (uids, to_uids) = match answer {
                     Some(Answer::Copied { source, first, .. }) => {
@@ -90,11 +96,11 @@ impl Recorded {
                 folder,
                 uids: spell(uids),
             },
-            (Self::Expunge, Some(Answer::Expunged(uids))) => Kind::Expunge {
+            (Self::Expunge | Self::ExpungeKnown, Some(Answer::Expunged(uids))) => Kind::Expunge {
                 folder,
                 uids: Some(spell(uids)),
             },
-            (Self::Expunge, _) => Kind::Expunge { folder, uids: None },
+            (Self::Expunge | Self::ExpungeKnown, _) => Kind::Expunge { folder, uids: None },
             (Self::FolderCreate(folder), _) => Kind::FolderCreate { folder },
             (Self::FolderDelete(folder), _) => Kind::FolderDelete { folder },
             (Self::FolderRename(folder, to), _) => Kind::FolderRename { folder, to },

@@ -67,7 +67,7 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
 
     /// Changes the selected folder, and takes in its news.
     pub async fn change(&mut self, change: Change) -> Result<Answer, Failure> {
-        let names_another_folder = matches!(change, Change::Copy { .. });
+        let names_another_folder = matches!(change, Change::Copy { .. } | Change::CopyAll { .. });
         let view = (!self.view.is_opening).then_some(&mut *self.view);
         match self.user.change(change, view, self.connection).await {
             Err(Refusal::NoSuchFolder) if !names_another_folder => Err(Failure::FOLDER_GONE),

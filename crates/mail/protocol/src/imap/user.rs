@@ -64,6 +64,10 @@ impl<S: MailService> User<S> {
         self.service.level() >= candor_mail::OBJECT_IDS_LEVEL
     }
 
+    pub fn has_checked_changes(&self) -> bool {
+        self.service.level() >= candor_mail::CHECKED_CHANGES_LEVEL
+    }
+
     pub fn reader(&self) -> &Arc<Reader> {
         (self.reader).get_or_init(|| self.outflow.reader(&self.account))
     }
@@ -110,7 +114,30 @@ impl<S: MailService> User<S> {
         Ok(take_news(reply, view, &mut connection.out))
     }
 
-    /// The same, but the news is left to the caller.
+    /// Like [`Self::change`], for one that destroys mail. The command may be late, and its client gone.
+    /// So `checked` goes first, which answers `Done` rather than destroy what the client can't have
+    /// meant. Then `unchecked` goes, but only for a client that shows that it still waits.
+    pub async fn destroy(
+        &self,
+        checked: Change,
+        unchecked: Change,
+        mut view: Option<&mut View>,
+        connection: &mut Connection<impl Transport>,
+    ) -> Result<Answer, Refusal> {
+        if self.has_checked_changes() {
+            match self
+                .change(checked, view.as_deref_mut(), connection)
+                .await?
+            {
+                Answer::Done => {}
+                answer => return Ok(answer),
+            }
+        }
+        connection.reaches_untold_mail = true;
+        self.change(unchecked, view, connection).await
+    }
+
+    /// Like [`Self::change`], but the news is left to the caller.
     pub async fn send_change(
         &self,
         change: Change,

@@ -175,6 +175,25 @@ impl<S: MailService> Maildrop<S> {
     /// It does not ask whether the client still waits: many leave right after QUIT, and it names only
     /// messages that the client has seen listed.
     pub async fn remove_deleted(&self) -> Result<UidSet, Refusal> {
+        if !self.removes_in_one_change() {
+            return self.flag_and_expunge().await;
+        }
+        let (folder, uids) = (self.folder, self.deleted.clone());
+        match self
+            .call(Operation::Change(Change::Remove { folder, uids }))
+            .await?
+        {
+            Answer::Expunged(uids) => Ok(uids),
+            _ => Err(Refusal::InDoubt),
+        }
+    }
+
+    pub fn removes_in_one_change(&self) -> bool {
+        self.service.level() >= candor_mail::CHECKED_CHANGES_LEVEL
+    }
+
+    /// Until an upgrade is finished. Other sessions can see the flag between the two changes.
+    async fn flag_and_expunge(&self) -> Result<UidSet, Refusal> {
         let (folder, uids) = (self.folder, Some(self.deleted.clone()));
         self.add_flag(self.deleted.clone(), Flags::DELETED).await?;
         match self

@@ -322,6 +322,9 @@ pub(super) fn is_about_messages(change: &Change) -> bool {
         Change::Store { .. }
             | Change::StoreEach { .. }
             | Change::Expunge { .. }
+            | Change::ExpungeKnown { .. }
+            | Change::Remove { .. }
+            | Change::CopyAll { remove: true, .. }
             | Change::Copy { remove: true, .. }
             | Change::CopyEach { remove: true, .. }
     )

@@ -81,26 +81,40 @@ async fn change_alone(
     remove: bool,
 ) -> Result<Answer, Failure> {
     let uids = selection.uids_to_change(target).await?;
-    if target.has_sequence_numbers() {
-        // RFC 2180 wants none copied if one is gone, but the store would copy the others. One
-        // that goes after this look is merely missing from COPYUID, as it would be by UID.
-        if uids.len() > 1 {
-            selection.refresh().await?;
-        }
-        if !uids.is_disjoint(selection.view.expunged()) {
-            return Err(Failure::EXPUNGED);
-        }
+    // RFC 2180 wants none copied if one is gone.
+    let needs_all = target.has_sequence_numbers() && uids.len() > 1;
+    let can_ask_for_all = selection.user.has_checked_changes();
+    if needs_all && !can_ask_for_all {
+        // One that goes after this look is merely missing from COPYUID, as it would be by UID.
+        selection.refresh().await?;
     }
-    let change = Change::Copy {
-        folder: selection.view.folder(),
-        uids,
-        to,
-        remove,
+    if target.has_sequence_numbers() && !uids.is_disjoint(selection.view.expunged()) {
+        return Err(Failure::EXPUNGED);
+    }
+    let folder = selection.view.folder();
+    let change = match needs_all && can_ask_for_all {
+        true => Change::CopyAll {
+            folder,
+            uids,
+            to,
+            remove,
+        },
+        false => Change::Copy {
+            folder,
+            uids,
+            to,
+            remove,
+        },
     };
     let answer = selection.change(change).await;
     if let Err(Failure::Refused(Refusal::NoSuchFolder)) = answer {
         // It may be the selected folder that is missing, and then creating the other is no use.
         selection.refresh().await?;
+    }
+    if let Err(Failure::Refused(Refusal::NoSuchMessage)) = answer {
+        // A refusal brings no news, and the client must hear which are gone.
+        selection.refresh().await?;
+        return Err(Failure::EXPUNGED);
     }
     answer.map_err(Failure::or_try_create)
 }

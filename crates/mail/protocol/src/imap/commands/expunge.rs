@@ -1,6 +1,6 @@
 //! EXPUNGE and CLOSE.
 
-use candor_mail::{Change, Refusal};
+use candor_mail::{Change, Refusal, UidSet};
 
 use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -22,9 +22,24 @@ pub async fn expunge(
         Some(target) => Some(selection.uids_to_change(&target).await?),
         None => None,
     };
-    let folder = selection.view.folder();
-    selection.change(Change::Expunge { folder, uids }).await?;
-    Ok(Done::Plainly)
+    let [checked, unchecked] = changes(selection.view, uids);
+    let view = Some(&mut *selection.view);
+    match Box::pin((selection.user).destroy(checked, unchecked, view, selection.connection)).await {
+        Ok(_) => Ok(Done::Plainly),
+        Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
+        Err(refusal) => Err(refusal.into()),
+    }
+}
+
+/// For [`User::destroy`].
+fn changes(view: &View, uids: Option<UidSet>) -> [Change; 2] {
+    let (folder, known) = (view.folder(), view.watch().known.0);
+    let checked = Change::ExpungeKnown {
+        folder,
+        uids: uids.clone(),
+        known,
+    };
+    [checked, Change::Expunge { folder, uids }]
 }
 
 /// If this fails, the folder stays selected, so that the client can try again.
@@ -34,11 +49,8 @@ pub async fn close(
     selected: &mut Option<View>,
 ) -> Outcome {
     if let Some(view) = selected.as_ref().filter(|view| !view.is_read_only) {
-        let change = Change::Expunge {
-            folder: view.folder(),
-            uids: None,
-        };
-        match user.change(change, None, connection).await {
+        let [checked, unchecked] = changes(view, None);
+        match Box::pin(user.destroy(checked, unchecked, None, connection)).await {
             Ok(_) | Err(Refusal::NoSuchFolder) => {}
             Err(refusal) => return Err(refusal.into()),
         }

@@ -50,6 +50,7 @@ pub async fn change(
             (Change::Unsubscribe { name }, None)
         }
     };
+    connection.reaches_untold_mail = matches!(change, Change::DeleteFolder { .. });
     let created = match &change {
         Change::CreateFolder { name, .. } if user.has_object_ids() => Some(name.clone()),
         _ => None,

@@ -1,6 +1,6 @@
 //! STORE, with CONDSTORE's UNCHANGEDSINCE.
 
-use candor_mail::{Answer, Change, FlagEdit, Uid, UidSet};
+use candor_mail::{Answer, Change, FlagEdit, Flags, Uid, UidSet};
 
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
@@ -21,12 +21,22 @@ pub async fn store(
         return Err(Failure::READ_ONLY);
     }
     let progress = |view: &View| (view.watch().known.0, view.is_behind());
-    let (mut known, mut was_behind) = progress(selection.view);
+    let (known, was_behind) = progress(selection.view);
+    // Then the client may have been given flags that its change has overwritten since.
+    let mut has_read_news_first = false;
+    let mut is_silent = command.silent;
     let (uids, modseq, conflicts, unchanged) = match pipeline::store(selection, &command).await? {
-        Some(stored) => (stored.uids, stored.modseq, UidSet::new(), stored.unchanged),
+        Some(stored) => {
+            is_silent &= !stored.is_overtaken;
+            (stored.uids, stored.modseq, UidSet::new(), stored.unchanged)
+        }
         None => {
+            let last_told = selection.view.last_told();
             let uids = selection.uids_to_change(&command.target).await?;
-            (known, was_behind) = progress(selection.view);
+            has_read_news_first = progress(selection.view) != (known, was_behind);
+            selection.connection.reaches_untold_mail = uids.max() > Some(last_told)
+                && command.edit != FlagEdit::Remove
+                && command.flags.has(Flags::DELETED);
             let change = Change::Store {
                 folder: selection.view.folder(),
                 uids: uids.clone(),
@@ -40,19 +50,26 @@ pub async fn store(
             }
         }
     };
+    // An expunged message counts as modified, or a client could think that it had won it.
+    let mut failed = &conflicts - selection.view.unnumbered_among(conflicts.clone());
+    if is_conditional && !selection.user.has_checked_changes() {
+        // An older active does not name those. The news that came with its answer does.
+        failed |= &uids & selection.view.expunged();
+    }
     // The news shows only a message's latest change. If another came just before ours, it may be
     // hiding behind ours, and then even a silent STORE has to give the flags.
     let is_alone = !was_behind && modseq.is_some_and(|ours| ours.0 == known.0 + 1);
-    let can_hide = command.silent && (is_alone || command.edit == FlagEdit::Replace);
+    let overwrites_all = command.edit == FlagEdit::Replace && !has_read_news_first;
+    let can_hide = is_silent && (is_alone || overwrites_all);
     if let Some(ours) = modseq
-        && command.silent
+        && is_silent
         && is_alone
         && !selection.connection.out.enabled.condstore
     {
         selection.view.skip_rest_of(ours);
     }
     // Each of these gets a response: from the news if it changed, or else by asking.
-    let mut owed = match command.silent && !is_conditional {
+    let mut owed = match is_silent && !is_conditional {
         true => UidSet::new(),
         false => uids.clone(),
     };
@@ -77,7 +94,7 @@ pub async fn store(
     }
     let is_whole = uids.is_disjoint(selection.view.expunged());
     if is_conditional {
-        Ok(modified(selection.view, &command.target, &uids, conflicts))
+        Ok(modified(selection.view, &command.target, failed))
     } else if is_whole || command.silent || !command.target.is_by_sequence() {
         Ok(Done::Plainly)
     } else {
@@ -86,9 +103,7 @@ pub async fn store(
     }
 }
 
-/// An expunged message counts as modified, or a client could think that it had won it.
-fn modified(view: &View, target: &Target, uids: &UidSet, conflicts: UidSet) -> Done {
-    let mut failed = conflicts | (uids & view.expunged());
+fn modified(view: &View, target: &Target, mut failed: UidSet) -> Done {
     if target.is_by_sequence() {
         let numbers = failed.iter().map(|uid| view.sequence_number(Uid(uid)));
         failed = numbers.collect();

@@ -19,6 +19,11 @@ pub struct Stored {
     pub modseq: Option<ModSeq>,
     /// The messages that it must report though it left them as they were, if those have been read.
     pub unchanged: Option<Vec<Message>>,
+    /// An earlier command of the run may have told of a change that came after this one. The client
+    /// would take its own for the later, so even a silent STORE must report its messages.
+    pub is_overtaken: bool,
+    /// Any change after this MODSEQ may have followed the run.
+    end_of_run: ModSeq,
     /// What the view has yet to take in.
     news: Option<News>,
 }
@@ -36,6 +41,11 @@ pub async fn store(
         Some(Part::Store(stored)) => stored,
         Some(_) => unreachable!("a part is left only for a command of its kind"),
     };
+    let view = &selection.view;
+    stored.is_overtaken = view.is_behind() || view.watch().known.0 > stored.end_of_run;
+    if stored.is_overtaken {
+        stored.unchanged = None;
+    }
     match stored.news.take() {
         // An earlier command of the run had to ask again, and has heard all of this and more.
         Some(News::Changes(it)) if it.watch.known < selection.view.watch().known => {
@@ -147,6 +157,8 @@ fn number(sets: Vec<UidSet>, last: ModSeq, idle: &UidSet) -> Vec<Stored> {
             ModSeq(modseq)
         }),
         unchanged: None,
+        is_overtaken: false,
+        end_of_run: last,
         news: None,
     };
     sets.into_iter().zip(0..).map(part).collect()

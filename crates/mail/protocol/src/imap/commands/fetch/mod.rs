@@ -3,9 +3,10 @@
 mod binary;
 mod excerpt;
 mod listed;
+mod seen;
 mod structure;
 
-use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
+use candor_mail::{Message, ModSeq, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
 use super::resync;
@@ -152,18 +153,21 @@ async fn answer_rows(
             true => Box::pin(FurtherItems::read(selection, &mut messages, wanted)).await?,
             false => FurtherItems::default(),
         };
-        let mut queued_bytes = tally.held_bytes + messages.iter().map(held_bytes).sum::<usize>();
+        let with_rows =
+            |rows: &[Message]| tally.held_bytes + rows.iter().map(held_bytes).sum::<usize>();
         let newly_seen = match marks_seen {
             true => {
+                let queued_bytes = with_rows(&messages);
                 // This may wait for the client.
                 selection.hold(queued_bytes);
                 let reader = selection.user.reader();
-                let mut marking = Box::pin(mark_seen(selection, &messages));
+                let mut marking = Box::pin(seen::mark_seen(selection, &mut messages));
                 let marked = reader.count_if_long(marking.as_mut(), queued_bytes).await;
                 marked.ok_or(Failure::Broken)??
             }
             false => UidSet::new(),
         };
+        let mut queued_bytes = with_rows(&messages);
         for message in messages {
             queued_bytes -= held_bytes(&message);
             if extras.structure || !command.excerpts.is_empty() {
@@ -210,44 +214,6 @@ fn extras(command: &Fetch) -> Extras {
     extras
 }
 
-/// Only the messages that are about to be sent are marked, so that a download that breaks off
-/// leaves the others unread. Gives those that were unseen.
-async fn mark_seen(
-    selection: &mut Selection<'_, impl Transport, impl MailService>,
-    messages: &[Message],
-) -> Result<UidSet, Failure> {
-    let unseen = messages.iter().filter(|it| !it.flags.has(Flags::SEEN));
-    let uids: UidSet = unseen.map(|message| message.uid.0).collect();
-    if !uids.is_empty() {
-        let change = Change::Store {
-            folder: selection.view.folder(),
-            uids: uids.clone(),
-            edit: FlagEdit::Add,
-            flags: Flags {
-                system: Flags::SEEN,
-                keywords: Vec::new(),
-            },
-            unchanged_since: None,
-        };
-        let storing =
-            (selection.user).change_in_fetch(change, selection.view, selection.connection);
-        let stored = match Box::pin(storing).await {
-            Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
-            // A FETCH that fails promises nothing about the flag, and repeating it does no harm.
-            Err(Refusal::InDoubt) => Err(Refusal::Unavailable.into()),
-            result => result.map_err(Failure::from),
-        };
-        // A read-only mailbox still gives out its intact mail, which then stays unseen.
-        if let Err(Failure::Refused(Refusal::Unavailable)) = stored
-            && selection.query(Query::Quarantined).await? == Answer::Quarantined(true)
-        {
-            return Ok(UidSet::new());
-        }
-        stored?;
-    }
-    Ok(uids)
-}
-
 /// Puts one whole response, or none. False if the message was expunged meanwhile.
 async fn respond(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
@@ -283,7 +249,6 @@ async fn respond(
         (is_news && is_due && !command.attributes.contains(&attribute)).then_some(attribute)
     });
     if has_flags {
-        message.flags.system |= if is_newly_seen { Flags::SEEN } else { 0 };
         view.freshen(&mut message);
         view.announce_keywords(&message.flags, &mut connection.out);
     }

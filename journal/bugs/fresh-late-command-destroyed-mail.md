@@ -1,0 +1,20 @@
+# A command that was less than 0.1 s late destroyed later mail
+
+**Found by** the tester of the known bugs.
+
+**How it showed.** A client sent DELETE to a paused node, and left unseen. Another saved a message in that folder. The node woke within 0.1 s, and deleted it.
+
+**Cause.** A command whose last packet was that recent counted as proof that its client still waited.
+
+**Fix.** Each command that destroys mail is bound to what its client knew. EXPUNGE and CLOSE first go as `ExpungeKnown`, with the session's MODSEQ.
+If more would go, nothing does. The plain change follows, and the client must acknowledge a line before each sending. So must one that deletes a folder, or sets `\Deleted` on UIDs that it was not told of. That also stops a command that the network held back.
+
+A first try sent DELETE as a change for empty folders alone, to spare those the line. That made two changes of the usual DELETE, for little gain.
+
+A proxy that keeps its own connection open acknowledges the line. The node then sees the very bytes of a live client, so it could stop that DELETE only by refusing the live one too.
+A late STORE of other flags, or of known messages, can still overwrite a flag within 0.1 s. To ask before each racing STORE would hold the mailbox for a round trip to the client each time.
+In a pipeline, the news of an earlier command counts as known.
+
+**Cost.** A round trip to the client with its delayed acknowledgement, and for such an EXPUNGE a second commit. Until `upgrade finish`, every EXPUNGE and CLOSE pays the round trip.
+
+**Test.** `test_late_commands`.
