@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use candor_admin_api::archive::{BeginArchive, TakenOver};
 use candor_admin_api::status::ClusterStatus;
-use candor_archive::{Bucket, History, UnixMs, Verification};
+use candor_archive::{Audit, Bucket, History, UnixMs, Verification};
 use candor_cluster::StorageSecret;
 use candor_config::{check_archive_url, read_archive_key};
 use candor_disk::DatabaseId;
@@ -13,8 +13,10 @@ use candor_process::say;
 use candor_store::Identity;
 
 use super::client::Target;
+use super::restored_growth::Tables;
 use super::words::count;
 
+const NOT_RESTORABLE: &str = "THE LATEST STATE CANNOT BE RESTORED";
 const EXIT_CODES: &str = "Exit codes:
   0  every database's latest state can be restored, perhaps after replacements
   1  the archive could not be read
@@ -133,14 +135,7 @@ impl Command {
                 source,
             } => {
                 let history = source.open(&url, UnixMs::LATEST).await?;
-                for id in (0..history.database_count().await?).map(DatabaseId) {
-                    let found = history.audit(id, archived_identity(&history, id)).await?;
-                    let verification = Verification {
-                        is_latest_whole: found.is_latest_whole,
-                        found,
-                    };
-                    damaged += u64::from(!tell(id, &verification));
-                }
+                damaged = verify_directly(&history).await?;
             }
             Self::Verify { from: None, .. } => {
                 let client = target.client()?;
@@ -156,24 +151,53 @@ impl Command {
     }
 }
 
+/// Goes by a restore's own plan. Returns how many databases that would refuse.
+async fn verify_directly(history: &History) -> anyhow::Result<u64> {
+    let tables = Tables::read(history, UnixMs::LATEST, true).await?;
+    let (lost, mut refused) = (tables.lost(), 0);
+    for id in (0..tables.count).map(DatabaseId) {
+        let identity = archived_identity(history, id);
+        let found = history.audit(id, identity).await?;
+        if tables.empty.contains(&id) && !lost.contains(&id) {
+            show(id, &found, "it has no accounts yet");
+            continue;
+        }
+        match history.rehearse_restore(id, identity, &found).await {
+            Ok(()) => show(id, &found, verdict_if_whole(&found)),
+            Err(error) if error.is_outage() => return Err(error.into()),
+            Err(error) => {
+                show(id, &found, NOT_RESTORABLE);
+                say(format_args!("  a restore fails: {error}"));
+                refused += 1;
+            }
+        }
+    }
+    Ok(refused)
+}
+
+fn verdict_if_whole(found: &Audit) -> &'static str {
+    match found.damaged_objects {
+        0 => "all are whole",
+        _ => "the latest state is whole, but earlier ones may not be",
+    }
+}
+
 /// Returns whether the latest state can be restored.
 fn tell(database: DatabaseId, verification: &Verification) -> bool {
     let Verification {
         found,
         is_latest_whole,
     } = verification;
-    let verdict = match (
-        found.is_latest_whole,
-        is_latest_whole,
-        found.damaged_objects,
-    ) {
-        (true, true, 0) => "all are whole",
-        (true, true, _) => "the latest state is whole, but earlier ones may not be",
-        (false, true, _) => {
-            "the latest state has been uploaded again, but earlier ones may be lost"
-        }
-        (_, false, _) => "THE LATEST STATE CANNOT BE RESTORED",
+    let verdict = match (found.is_latest_whole, is_latest_whole) {
+        (true, true) => verdict_if_whole(found),
+        (false, true) => "the latest state has been uploaded again, but earlier ones may be lost",
+        (_, false) => NOT_RESTORABLE,
     };
+    show(database, found, verdict);
+    *is_latest_whole
+}
+
+fn show(database: DatabaseId, found: &Audit, verdict: &str) {
     say(format_args!(
         "database {database}: {} of {}, {} damaged; {verdict}",
         count(found.objects, "object"),
@@ -181,5 +205,4 @@ fn tell(database: DatabaseId, verification: &Verification) -> bool {
         found.damaged_objects
     ));
     (found.damaged.iter()).for_each(|damaged| say(format_args!("  {damaged}")));
-    *is_latest_whole
 }

@@ -9,6 +9,7 @@ use candor_archive::{ArchiveError, History, UnixMs};
 use candor_cluster::{AddedDatabase, FirstRacks, Layout, Membership};
 use candor_disk::DatabaseId;
 use candor_mail::{SlotRange, SlotTable};
+use candor_process::say;
 
 use super::archive::archived_identity;
 
@@ -31,21 +32,29 @@ pub async fn plan(
 ) -> anyhow::Result<RestoredGrowth> {
     history.await_completeness(at).await?;
     history.pin_timeline_floor().await?;
+    let found = Tables::read(history, at, accepts_loss).await?;
+    let lost = found.lost();
+    if let Some(database) = lost.first().filter(|_| !accepts_loss) {
+        bail!(
+            "accounts had moved to database {database}, and the archive has no page set of it for that \
+             time. Nothing was restored. Try another --at, or --accept-data-loss"
+        );
+    }
+    for database in &found.empty {
+        let why = match lost.contains(database) {
+            true => {
+                "GIVEN UP: all that its accounts saved there, since it has no page set for that time"
+            }
+            false => "empty, since it had no accounts yet",
+        };
+        say(format_args!("database {database}: {why}"));
+    }
     let Tables {
         count,
         tables,
         empty,
         level,
-    } = Tables::read(history, layout, at, accepts_loss).await?;
-    let states = tables.values().flat_map(|it| it.within(SlotRange::ALL));
-    let not_kept = states.filter(|it| !it.1.is_kept());
-    let needed = BTreeSet::from_iter(not_kept.filter_map(|it| Some(it.1.handover?.owner)));
-    if let Some(database) = empty.intersection(&needed).next().filter(|_| !accepts_loss) {
-        bail!(
-            "accounts had moved to database {database}, and the archive has nothing of it for that \
-             time. Nothing was restored. Try another --at, or --accept-data-loss"
-        );
-    }
+    } = found;
     let as_if_made_so = Layout {
         databases: count,
         racks: FirstRacks::new(layout.racks.numbers().to_vec()),
@@ -79,22 +88,18 @@ pub async fn plan(
 
 /// The tables of slots, as they will be restored.
 #[derive(Default)]
-struct Tables {
-    count: u32,
+pub struct Tables {
+    pub count: u32,
     level: u64,
     tables: BTreeMap<DatabaseId, SlotTable>,
-    empty: BTreeSet<DatabaseId>,
+    pub empty: BTreeSet<DatabaseId>,
 }
 
 impl Tables {
-    async fn read(
-        history: &History,
-        layout: &Layout,
-        at: UnixMs,
-        accepts_loss: bool,
-    ) -> anyhow::Result<Self> {
+    pub async fn read(history: &History, at: UnixMs, accepts_loss: bool) -> anyhow::Result<Self> {
         let pin = async |databases| history.pin_ends(databases, at).await;
-        let mut unread = Vec::from_iter((0..layout.databases).map(DatabaseId));
+        let first = history.description().databases;
+        let mut unread = Vec::from_iter((0..first).map(DatabaseId));
         pin(unread.clone()).await?;
         // Counted after that, since a database is in the archive before it is given a slot.
         let count = history.database_count().await?;
@@ -103,16 +108,18 @@ impl Tables {
                 count,
                 ..Self::default()
             },
-            layout.databases,
+            first,
         );
-        if count == layout.databases && !has_tables(history, layout, at).await {
+        if count == first && !has_tables(history, at).await? {
             return Ok(found);
         }
         while !unread.is_empty() {
             for database in unread {
-                let read = found.read_one(history, database, at).await;
-                // Restoring that database tells what is wrong.
-                read.or_else(|error| accepts_loss.then_some(()).ok_or(error))?;
+                match found.read_one(history, database, at).await {
+                    // Restoring that database tells what is wrong.
+                    Err(error) if accepts_loss && !error.is_outage() => {}
+                    read => read?,
+                }
             }
             let added = Vec::from_iter((pinned..found.count).map(DatabaseId));
             pinned = found.count;
@@ -130,7 +137,7 @@ impl Tables {
         history: &History,
         database: DatabaseId,
         at: UnixMs,
-    ) -> anyhow::Result<()> {
+    ) -> Result<(), ArchiveError> {
         let is_added = database.0 >= history.description().databases;
         let identity = archived_identity(history, database);
         self.empty.remove(&database);
@@ -152,6 +159,14 @@ impl Tables {
         Ok(())
     }
 
+    /// The empty databases that had been given slots. Their source may still have those accounts,
+    /// but only as they were when they moved.
+    pub fn lost(&self) -> BTreeSet<DatabaseId> {
+        let runs = self.tables.values().flat_map(|it| &it.runs);
+        let owners = runs.filter_map(|it| Some(it.1.handover?.owner));
+        owners.filter(|it| self.empty.contains(it)).collect()
+    }
+
     /// The databases that have yet to get slots whose accounts their source no longer holds.
     fn behind_their_sources(&self) -> Vec<DatabaseId> {
         let states = self
@@ -168,15 +183,15 @@ impl Tables {
 }
 
 /// The archive may lack every added database. But each of the first ones got a table before the growth.
-async fn has_tables(history: &History, layout: &Layout, at: UnixMs) -> bool {
-    for database in (0..layout.databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
+async fn has_tables(history: &History, at: UnixMs) -> Result<bool, ArchiveError> {
+    for database in (0..history.description().databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
         let identity = archived_identity(history, database);
-        // Restoring one that cannot be read tells what is wrong.
-        if let Ok(snapshot) = history.snapshot(database, identity, at).await
-            && let Ok(table) = slot_table(snapshot).await
-        {
-            return table.0.is_some();
+        let read = async { slot_table(history.snapshot(database, identity, at).await?).await };
+        match read.await {
+            // Restoring that database tells what is wrong.
+            Err(error) if !error.is_outage() => {}
+            read => return Ok(read?.0.is_some()),
         }
     }
-    false
+    Ok(false)
 }

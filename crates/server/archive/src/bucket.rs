@@ -1,5 +1,7 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
+mod anchors;
+
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::CredentialsFile;
 use crate::{ArchiveError, Flaw, Result, UnixMs};
+use anchors::is_missing;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The uploader and repair have loops of their own around these.
@@ -54,6 +57,8 @@ pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     folder: Option<Arc<PathBuf>>,
     counters: Arc<Counters>,
+    /// See [`Self::anchored_by`].
+    anchors: Arc<[String]>,
 }
 
 /// What lies directly under a prefix, by the last part of each name.
@@ -122,6 +127,7 @@ impl Bucket {
             store,
             folder: folder.map(Arc::new),
             counters: Arc::default(),
+            anchors: Arc::default(),
         }
     }
 
@@ -235,6 +241,11 @@ impl Bucket {
     }
 
     async fn read(&self, name: &str, range: Option<GetRange>) -> Result<Bytes> {
+        self.while_there(is_missing, || self.read_once(name, range.clone()))
+            .await
+    }
+
+    async fn read_once(&self, name: &str, range: Option<GetRange>) -> Result<Bytes> {
         let options = GetOptions {
             range,
             ..GetOptions::default()
@@ -273,6 +284,14 @@ impl Bucket {
     }
 
     pub(crate) async fn list(&self, prefix: &str) -> Result<Listing> {
+        // A folder can also go away in the middle of a listing.
+        let is_empty = |it: &Listing| it.folders.is_empty() && it.objects.is_empty();
+        let may_lack =
+            |it: &Result<Listing>| it.as_ref().is_ok_and(|it| self.is_folder() || is_empty(it));
+        self.while_there(may_lack, || self.list_once(prefix)).await
+    }
+
+    async fn list_once(&self, prefix: &str) -> Result<Listing> {
         let path = Path::from(prefix);
         let found = self.request(self.store.list_with_delimiter(Some(&path)));
         let Some(found) = found.await? else {
@@ -336,6 +355,10 @@ impl Bucket {
 
     /// By the archive's own clock.
     pub(crate) async fn written_at(&self, name: &str) -> Result<UnixMs> {
+        self.while_there(is_missing, || self.head(name)).await
+    }
+
+    async fn head(&self, name: &str) -> Result<UnixMs> {
         let found = self.request(self.store.head(&name.into())).await?;
         let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use crate::error::damage;
 use crate::format::note;
 use crate::timeline::REQUESTS_IN_FLIGHT;
-use crate::{Flaw, History, Result, UnixMs};
+use crate::{Damaged, Flaw, History, Result, UnixMs};
 
 /// Of each database.
 const MAX_MARKED_TIMELINES: usize = 8;
@@ -50,6 +50,8 @@ pub(crate) struct NodeMarks {
     pub place: String,
     marks: Vec<CompletenessMark>,
 }
+
+type ReadMarks = std::result::Result<NodeMarks, Damaged>;
 
 impl Saved {
     fn is_after(self, found: Self) -> bool {
@@ -119,7 +121,7 @@ impl History {
     }
 
     pub(crate) async fn own_marks(&self) -> Result<Option<NodeMarks>> {
-        self.marks_in(self.own_marks_object()).await
+        Ok(self.marks_in(self.own_marks_object()).await?.ok())
     }
 
     /// Whether the archive is from before that write. One object cannot show it: a request that
@@ -172,7 +174,7 @@ impl History {
         Ok(())
     }
 
-    /// One for each timeline. `None` if the archive has no label: what wrote it made no marks.
+    /// One for each timeline. `None` if what wrote the archive made neither labels nor marks.
     pub(crate) async fn marks(&self, of: DatabaseId) -> Result<Option<Vec<CompletenessMark>>> {
         let marks = self.marks_where(|it| it.database == of).await?;
         Ok(marks.map(merged))
@@ -183,27 +185,37 @@ impl History {
         &self,
         is_wanted: impl Fn(&CompletenessMark) -> bool,
     ) -> Result<Option<Vec<CompletenessMark>>> {
-        let Some(label) = self.label().await? else {
+        let (label, found) = (self.label().await?, self.all_marks().await?);
+        if label.is_none() && found.is_empty() {
             return Ok(None);
-        };
-        let folder = format!("{}/marks", self.description().name());
-        let names = self.bucket().list(&folder).await?.objects.into_iter();
-        let nodes = Vec::from_iter(names.filter_map(|(name, _)| name.parse().ok()));
-        let reads = stream::iter(nodes).map(|node| self.marks_in(self.marks_object(node)));
-        let found: Vec<_> = reads.buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
-        let found = (found.into_iter().flatten()).filter(|it| it.saved.archive == label.id);
+        }
+        // If the labels are lost, the marks still tell what the archive should have.
+        let is_current = |it: &NodeMarks| label.is_none_or(|label| it.saved.archive == label.id);
+        let found = found.into_iter().flatten().filter(is_current);
         let marks = found.flat_map(|it| it.marks);
         Ok(Some(marks.filter(is_wanted).collect()))
     }
 
-    async fn marks_in(&self, object: String) -> Result<Option<NodeMarks>> {
-        for _ in 0..TORN_READ_TRIES {
+    pub(crate) async fn damaged_marks(&self) -> Result<Vec<Damaged>> {
+        let all = self.all_marks().await?.into_iter();
+        Ok(all.filter_map(|it| it.err()).collect())
+    }
+
+    async fn all_marks(&self) -> Result<Vec<ReadMarks>> {
+        let folder = format!("{}/marks", self.description().name());
+        let names = self.bucket().list(&folder).await?.objects.into_iter();
+        let nodes = Vec::from_iter(names.filter_map(|(name, _)| name.parse().ok()));
+        let reads = stream::iter(nodes).map(|node| self.marks_in(self.marks_object(node)));
+        reads.buffered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn marks_in(&self, object: String) -> Result<ReadMarks> {
+        for _ in 1..TORN_READ_TRIES {
             match damage(self.note(&object).await)? {
-                Ok(marks) => return Ok(Some(marks)),
-                Err(damaged) if damaged.flaw == Flaw::Missing => break,
-                Err(_) => tokio::time::sleep(TORN_READ_PAUSE).await,
+                Err(it) if it.flaw != Flaw::Missing => tokio::time::sleep(TORN_READ_PAUSE).await,
+                read => return Ok(read),
             }
         }
-        Ok(None)
+        damage(self.note(&object).await)
     }
 }

@@ -43,7 +43,7 @@ pub enum Obstacle {
         "the database was forced on, and the archive has neither a page set from then nor all the log"
     )]
     Forced,
-    #[error("the archive is known to be complete only up to {0}: uploads had stopped by then")]
+    #[error("the archive is known to be complete only up to {0}")]
     Incomplete(UnixMs),
 }
 
@@ -178,6 +178,13 @@ pub enum ArchiveError {
     Stalled(String),
     #[error(transparent)]
     Disk(#[from] DiskError),
+}
+
+impl ArchiveError {
+    /// It says nothing about what the archive holds.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Unavailable { .. })
+    }
 }
 
 fn since(earliest: Option<UnixMs>) -> String {

@@ -97,7 +97,8 @@ impl History {
         if open.iter().any(|(_, it)| is_unrelated(it)) {
             return which("the archive holds clusters that have nothing to do with each other");
         }
-        let history = |it: &Description| Self::new(bucket.clone(), key.clone(), it.clone());
+        let history =
+            |it: &Description| Self::new(bucket.clone(), key.clone(), it.clone()).anchored();
         let mut chosen = history(first);
         for (stated, later) in open.iter().skip(1) {
             let (stated, later) = (*stated, history(later));
@@ -127,9 +128,14 @@ impl History {
         Ok(open.iter().map(introduce).chain(refused).collect())
     }
 
-    /// The same history, read through another client.
-    pub fn through(&self, bucket: Bucket) -> Self {
-        Self::new(bucket, self.0.key.clone(), self.description().clone())
+    /// The same history, for a reader that must not take an outage for missing objects.
+    pub(crate) fn anchored(&self) -> Self {
+        let anchors = description_objects(&self.description().name());
+        Self::new(
+            self.bucket().anchored_by(&anchors),
+            self.0.key.clone(),
+            self.description().clone(),
+        )
     }
 
     pub fn description(&self) -> &Description {

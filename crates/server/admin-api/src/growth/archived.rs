@@ -3,24 +3,32 @@
 use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Address, Answer, Query, SlotTable};
+use candor_mail::{Address, Answer, Offline, Operation, Query, Request, SlotTable};
 
 use crate::ApiError;
 use crate::archive::flush_one;
 use crate::user_restore::archived::Archived;
-use crate::user_restore::reader::{Reader, unexpected};
+use crate::user_restore::reader::unexpected;
 
 /// With the database's format level.
-pub async fn slot_table(snapshot: Snapshot) -> Result<(Option<SlotTable>, u64), ApiError> {
-    let (mut archived, anyone) = (Archived::new(snapshot), Address::anyone());
-    let mut reader = Reader::Then(&mut archived, &anyone);
-    match (
-        reader.ask(Query::Slots).await?,
-        reader.ask(Query::Level).await?,
-    ) {
-        (Answer::Slots(report), Answer::Level(level)) => Ok((report.table, level)),
-        _ => Err(unexpected()),
-    }
+pub async fn slot_table(snapshot: Snapshot) -> Result<(Option<SlotTable>, u64), ArchiveError> {
+    let mut archived = Archived::new(snapshot);
+    let ask = |query: Query| {
+        let request = Request {
+            account: Address::anyone(),
+            incarnation: None,
+            operation: Operation::Query(query.clone()),
+            watch: None,
+        };
+        move |pages: &mut Offline| Ok(pages.query(&request, &query)?.answer)
+    };
+    let slots = archived.try_read(ask(Query::Slots)).await?;
+    let problem = match (slots, archived.try_read(ask(Query::Level)).await?) {
+        (Ok(Answer::Slots(report)), Ok(Answer::Level(level))) => return Ok((report.table, level)),
+        (Err(error), _) | (_, Err(error)) => error,
+        _ => unexpected(),
+    };
+    Err(ArchiveError::Stalled(problem.to_string()))
 }
 
 /// The database that had the account then. It follows the handovers from the slot's first one.

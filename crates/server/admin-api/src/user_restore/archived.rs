@@ -34,12 +34,20 @@ impl Archived {
         &mut self,
         job: impl Fn(&mut Offline) -> Result<T, Unanswered>,
     ) -> Result<T, ApiError> {
+        self.try_read(job).await?
+    }
+
+    /// The outer error is the archive's, and the inner one the database's.
+    pub(crate) async fn try_read<T>(
+        &mut self,
+        job: impl Fn(&mut Offline) -> Result<T, Unanswered>,
+    ) -> Result<Result<T, ApiError>, ArchiveError> {
         loop {
             let wanted = match job(&mut self.pages) {
-                Ok(found) => return Ok(found),
+                Ok(found) => return Ok(Ok(found)),
                 Err(Unanswered::Needs(wanted)) => wanted,
-                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
-                Err(Unanswered::Broken(problem)) => return Err(ApiError::Archive(problem)),
+                Err(Unanswered::Refused(refusal)) => return Ok(Err(refusal.into())),
+                Err(Unanswered::Broken(problem)) => return Ok(Err(ApiError::Archive(problem))),
             };
             self.pages.load(self.snapshot.read(&wanted).await?);
         }

@@ -59,7 +59,6 @@ pub fn samples(records: &[Record]) -> Vec<Vec<u8>> {
         end,
         marks,
         delays: Vec::new(),
-        is_dated_by_marks: false,
     });
     let samples = [
         set_name().to_string().into_bytes(),

@@ -31,9 +31,6 @@ pub(crate) struct Trailer {
     pub end: LogPoint,
     pub marks: Vec<Mark>,
     pub delays: Vec<Delay>,
-    /// It is from a release whose records had no times.
-    #[serde(skip)]
-    pub is_dated_by_marks: bool,
 }
 
 pub(crate) struct Segment {
@@ -41,8 +38,6 @@ pub(crate) struct Segment {
     pub records: Vec<Record>,
     pub marks: Vec<Mark>,
     pub delays: Vec<Delay>,
-    /// Otherwise a change without a time may have been made long before its mark.
-    pub is_dated_by_marks: bool,
 }
 
 impl SegmentName {
@@ -66,12 +61,7 @@ impl Trailer {
     pub fn decode(block: &[u8], name: SegmentName, seal: &Seal) -> Result<Self, Flaw> {
         let content = seal.open_last(block, name.trailer_offset())?;
         // Earlier programs wrote no list of delays. An empty one is a zero.
-        let earlier = |_| {
-            super::decode(&[&content[..], &[0]].concat()).map(|trailer| Self {
-                is_dated_by_marks: true,
-                ..trailer
-            })
-        };
+        let earlier = |_| super::decode(&[&content[..], &[0]].concat());
         let trailer: Self = super::decode(&content).or_else(earlier)?;
         let is_within = |mark: &Mark| name.start < mark.position && mark.position <= name.end;
         let is_sound = trailer.end.position == name.end && trailer.marks.iter().all(is_within);
@@ -105,7 +95,6 @@ impl Segment {
             end: self.records.last().expect("a segment has records").end(),
             marks: self.marks,
             delays: self.delays,
-            is_dated_by_marks: false,
         };
         seal.append(&mut object, &super::encode(&trailer));
         object.into()
@@ -122,12 +111,8 @@ impl Segment {
         for (offset, length) in (0..name.blocks()).map(|number| name.block(number)) {
             log.extend(seal.open_exact(from(offset)?, offset, length)?);
         }
-        let Trailer {
-            end,
-            marks,
-            delays,
-            is_dated_by_marks,
-        } = Trailer::decode(from(name.trailer_offset())?, name, seal)?;
+        let Trailer { end, marks, delays } =
+            Trailer::decode(from(name.trailer_offset())?, name, seal)?;
         let (mut log, mut records) = (Bytes::from(log), Vec::<Record>::new());
         while !log.is_empty() {
             let record = Record::take(&mut log, identity).map_err(|_| Flaw::Inconsistent)?;
@@ -142,7 +127,6 @@ impl Segment {
             records,
             marks,
             delays,
-            is_dated_by_marks,
         }))
         .ok_or(Flaw::Inconsistent)
     }
@@ -171,7 +155,6 @@ mod tests {
         let mut object = vec![0; offset];
         seal.append(&mut object, &crate::format::encode(&(end, &marks)));
         let trailer = Trailer::decode(&object[offset..], name, &seal).unwrap();
-        assert!(trailer.is_dated_by_marks);
         assert_eq!((trailer.marks, trailer.delays), (marks, Vec::new()));
     }
 }

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_disk::DatabaseId;
-use candor_store::{Identity, Position};
+use candor_store::{Config, Identity, Position};
 use serde::{Deserialize, Serialize};
 
+use super::point::Point;
 use crate::error::damage;
 use crate::format::{PackName, SegmentName, SetKind};
 use crate::rules::Chain;
 use crate::timeline::Timeline;
 use crate::upload::Pace;
-use crate::{Damaged, Flaw, History, Result};
+use crate::{Damaged, Flaw, History, Result, UnixMs};
 
 const MAX_LISTED_OBJECTS: usize = 1000;
 
@@ -39,12 +40,44 @@ impl History {
         let mut audit = Audit::default();
         if database == DatabaseId(0) {
             (self.audit_descriptions().await?.into_iter()).for_each(|it| audit.note(it));
+            (self.damaged_marks().await?.into_iter()).for_each(|it| audit.note(it));
         }
-        for epoch in self.timelines(database).await?.into_iter().rev() {
+        let marks = self.marks(database).await?.into_iter().flatten();
+        let marked = BTreeMap::from_iter(marks.map(|it| (it.timeline, it.end.position)));
+        let mut epochs = BTreeSet::from_iter(self.timelines(database).await?);
+        // Earlier ones may have been pruned.
+        epochs.extend(marked.keys().last());
+        for epoch in epochs {
             let timeline = Timeline::new(self, database, identity, epoch);
-            (timeline.audit(&mut audit, Position(0), &mut Pace::new(u64::MAX))).await?;
+            let log_end = marked.get(&epoch).copied().unwrap_or_default();
+            (timeline.audit(&mut audit, log_end, &mut Pace::new(u64::MAX))).await?;
         }
         Ok(audit)
+    }
+
+    /// Fails as a restore of the latest state would, but writes nothing. It leaves out the pages
+    /// if the audit has found them whole.
+    pub async fn rehearse_restore(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        audit: &Audit,
+    ) -> Result<()> {
+        let at = UnixMs::LATEST;
+        if !audit.is_latest_whole {
+            let config = Config::new(database, identity);
+            return self
+                .restore(identity, at, false, config, &[])
+                .await
+                .map(drop);
+        }
+        let follow_log = async |point: Point| {
+            let manifest = point.timeline.manifest(point.set).await?;
+            let mut reached = point.replay(&manifest, |_| Ok(())).await?;
+            point.tail(&mut reached).await?;
+            reached.refuse_if_short(database)
+        };
+        self.with_point(database, identity, at, follow_log).await
     }
 }
 
@@ -118,6 +151,10 @@ impl Timeline {
         let log_end = listed.iter().map(|it| it.end).fold(log_end, Position::max);
         audit.is_latest_whole = newest_packs.is_some_and(|it| it.is_disjoint(&defects.packs))
             && newest.is_some_and(|set| Chain::new(&sound, set.from).end >= log_end);
+        for name in self.tails().await? {
+            let read = self.segment_in(&self.tail_object(name), name).await;
+            audit.count(read, name.log_bytes())?;
+        }
         Ok(defects)
     }
 

@@ -12,10 +12,11 @@ use candor_store::{Epoch, Position};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::point::USUAL_LAG;
 use crate::timeline::REQUESTS_IN_FLIGHT;
 use crate::{CompletenessMark, History, Result, UnixMs};
 
+/// Twice the time within which a working cluster marks a moment as archived.
+const MARKS_TIMEOUT: Duration = Duration::from_secs(20);
 const MARKS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ impl History {
 
     /// Gives a running cluster its usual time to archive all that it saved by `at`.
     pub async fn await_completeness(&self, at: UnixMs) -> Result<()> {
-        let is_near = |now: UnixMs| now.since(at).max(at.since(now)) < USUAL_LAG;
+        let is_near = |now: UnixMs| now.since(at).max(at.since(now)) < MARKS_TIMEOUT;
         while is_near(UnixMs::now()) && self.last_marks().await?.values().any(|it| it.until <= at) {
             tokio::time::sleep(MARKS_POLL_INTERVAL).await;
         }

@@ -3,7 +3,7 @@
 use candor_store::{Epoch, Position, Record};
 
 use super::point::ENDLESS;
-use crate::format::{Segment, SegmentName};
+use crate::format::SegmentName;
 use crate::rules::is_clearly_after;
 use crate::timeline::Timeline;
 use crate::{Result, UnixMs};
@@ -76,29 +76,5 @@ impl Timeline {
             segment.marks.iter().map(|it| it.time).chain(changed).min()
         });
         Ok((began > Some(at)).then_some(name.start))
-    }
-
-    /// Whether `change`, which only a mark dates, may have waited through a restart for that mark:
-    /// it is its segment's first, and an election follows it. `later` is the rest of the log.
-    pub(super) async fn may_be_marked_late(
-        &self,
-        segment: &Segment,
-        change: &Record,
-        later: &[SegmentName],
-    ) -> Result<bool> {
-        let marked = segment.marks.first().map_or(ENDLESS, |it| it.position);
-        if change.position() >= marked {
-            return Ok(false);
-        }
-        let is_elected = |it: &Record| it.lsn().epoch > change.lsn().epoch;
-        let last = segment.records.iter().rfind(|it| it.position() <= marked);
-        if last.is_some_and(|it| is_elected(it) || it.position() == marked) {
-            return Ok(last.is_some_and(is_elected));
-        }
-        let Some(&next) = later.first() else {
-            return Ok(false);
-        };
-        let next = self.usable(self.segment(next).await)?;
-        Ok(next.is_none_or(|it| it.records.first().is_some_and(is_elected)))
     }
 }

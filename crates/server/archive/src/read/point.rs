@@ -3,8 +3,6 @@
 //! After a forcing, a new timeline has log long before it has a page set. Until then, the set and
 //! the first part of the log come from those before. The hash chain proves each joint.
 
-use std::time::Duration;
-
 use candor_disk::DatabaseId;
 use candor_store::{Identity, LogPoint, Position, Record};
 use futures_util::{StreamExt, stream};
@@ -17,8 +15,6 @@ use crate::timeline::Timeline;
 use crate::{ArchiveError, CompletenessMark, Damaged, Flaw, History, Obstacle, Result, UnixMs};
 
 const SEGMENTS_IN_FLIGHT: usize = 8;
-/// A working archive is behind by less than this, so a time that is no further beyond it is restored.
-pub(super) const USUAL_LAG: Duration = Duration::from_secs(10);
 pub(super) const ENDLESS: Position = Position(u64::MAX);
 
 pub(super) struct Point {
@@ -267,12 +263,16 @@ impl Point {
     }
 
     /// The log in doubt after a replay that has `reached` the very end of the archive.
-    pub async fn tail(&self, reached: &Reached) -> Result<Vec<Record>> {
-        let mut tail = match (self.timeline.and_sequels().last(), &reached.obstacle) {
-            (Some(log), None) if self.at == UnixMs::LATEST => log.tail_after(reached.point).await?,
-            _ => Vec::new(),
-        };
-        tail.retain(|it| (self.pinned_end).is_none_or(|end| Some(it.position()) < end.tail));
+    /// If some of it is damaged, that becomes the obstacle.
+    pub async fn tail(&self, reached: &mut Reached) -> Result<Vec<Record>> {
+        let pinned = self.pinned_end.map(|it| it.tail);
+        if self.at != UnixMs::LATEST || reached.obstacle.is_some() || pinned == Some(None) {
+            return Ok(Vec::new());
+        }
+        let log = self.timeline.and_sequels().last().unwrap_or(&self.timeline);
+        let (mut tail, damaged) = log.tail_after(reached.point, pinned.flatten()).await?;
+        tail.retain(|it| pinned.is_none_or(|end| Some(it.position()) < end));
+        reached.obstacle = damaged.map(Obstacle::from);
         Ok(tail)
     }
 
@@ -290,7 +290,7 @@ impl Point {
     fn end_early(&self, until: UnixMs, reached: &mut Reached) -> Option<Obstacle> {
         let until = until.max(reached.time);
         reached.complete_until = Some(until);
-        (self.at != UnixMs::LATEST && self.at.since(until) > USUAL_LAG)
+        (self.at != UnixMs::LATEST && is_clearly_after(self.at, until))
             .then_some(Obstacle::Incomplete(until))
     }
 
@@ -332,10 +332,7 @@ impl Point {
             for record in segment.records.iter().filter(|it| it.position() >= from) {
                 let time = segment.time_of(record, name).unwrap_or_default();
                 if time > self.at && record.position() >= self.set.through {
-                    let later = chain.segments.partition_point(|it| it.end <= name.end);
-                    let is_late =
-                        log.may_be_marked_late(&segment, record, &chain.segments[later..]);
-                    if record.time().is_none() && (!segment.is_dated_by_marks || is_late.await?) {
+                    if record.time().is_none() {
                         return Ok(Stop::Blocked(Obstacle::Undated(time)));
                     }
                     // If the uploader knew that time to be too late, the true one may be early enough.

@@ -155,10 +155,10 @@ impl Copies<'_> {
         self.take_set(timeline, &manifest).await?;
         self.take_unindexed(&point, &manifest).await?;
         let mut reached = point.replay(&manifest, |record| self.redo(record)).await?;
+        let tail = point.tail(&mut reached).await?;
         if !accepts_loss {
             reached.refuse_if_short(database)?;
         }
-        let tail = point.tail(&reached).await?;
         for record in &tail {
             self.redo(record)?;
             let time = UnixMs(record.time().unwrap_or(0));

@@ -51,3 +51,33 @@ async fn a_tail_that_a_failover_gave_up_is_not_restored() {
     assert!(!contents.contains_key(&PageId(8)));
     successor.assert_restores(UnixMs::LATEST, &contents).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_is_damaged_or_goes_missing_fails_the_restore_and_its_rehearsal() {
+    for is_removed in [false, true] {
+        let mut rig = left_in_doubt().await;
+        rig.stop();
+        let reader = rig.reader();
+        reader
+            .pin_ends(vec![DATABASE], UnixMs::LATEST)
+            .await
+            .unwrap();
+        let mut objects = rig.all_objects().await.into_iter();
+        let (name, bytes) = objects.find(|it| it.0.contains("/tails/")).unwrap();
+        rig.replace(&name, (!is_removed).then(|| bytes.slice(1..)))
+            .await;
+        let restore = reader.restore(IDENTITY, UnixMs::LATEST, false, config(IDENTITY), &[]);
+        assert!(restore.await.unwrap_err().to_string().contains("/tails/"));
+        let audit = reader.audit(DATABASE, IDENTITY).await.unwrap();
+        assert_eq!(
+            audit.damaged.iter().any(|it| it.object == name),
+            !is_removed
+        );
+        assert!(
+            reader
+                .rehearse_restore(DATABASE, IDENTITY, &audit)
+                .await
+                .is_err()
+        );
+    }
+}

@@ -198,7 +198,6 @@ impl<C: LiveCopy> Archiver<C> {
             records,
             marks: self.state.lock().marks.within(start, name.end),
             delays,
-            is_dated_by_marks: false,
         };
         self.history.check_label().await?;
         timeline.put_segment(name, segment).await?;

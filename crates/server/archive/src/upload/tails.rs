@@ -53,7 +53,6 @@ impl<C: LiveCopy> Archiver<C> {
             records,
             marks: Vec::new(),
             delays: Vec::new(),
-            is_dated_by_marks: false,
         };
         let timeline = self.timeline(epoch);
         (timeline.put_segment_as(&timeline.tail_object(name), name, segment)).await?;

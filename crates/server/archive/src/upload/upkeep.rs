@@ -96,6 +96,11 @@ impl<C: LiveCopy> Archiver<C> {
             };
             is_latest_whole = mended.await.ok().flatten() == Some(SetKind::Whole);
         }
+        // No upload replaces a tail.
+        let log_end = self.state.lock().log_end;
+        if let Some(end) = log_end {
+            is_latest_whole &= timeline.tail_after(end, None).await?.1.is_none();
+        }
         Ok(Verification {
             found,
             is_latest_whole,
@@ -125,15 +130,17 @@ impl<C: LiveCopy> Archiver<C> {
         let turn = self.history.0.scrubs.acquire().await;
         let (log_end, last_set) = self.with_progress(|it| (it.end, it.last_set))?;
         let mut pace = Pace::new(self.settings.bytes_a_second);
-        for epoch in self.history.timelines(self.database).await? {
+        // An unmount in the middle must not brand sound packs as damaged.
+        let history = self.history.anchored();
+        let audited = |epoch| Timeline::new(&history, self.database, self.identity, epoch);
+        for epoch in history.timelines(self.database).await? {
             if epoch < timeline.epoch {
-                (self
-                    .timeline(epoch)
-                    .audit(&mut audit, Position(0), &mut pace))
-                .await?;
+                (audited(epoch).audit(&mut audit, Position(0), &mut pace)).await?;
             }
         }
-        let defects = timeline.audit(&mut audit, log_end, &mut pace).await?;
+        let defects = audited(timeline.epoch)
+            .audit(&mut audit, log_end, &mut pace)
+            .await?;
         drop(turn);
         let listed = timeline.sets().await?;
         if let Some(set) = last_set.filter(|set| !listed.is_empty() && !listed.contains(set)) {

@@ -140,10 +140,13 @@ impl Restoring {
             tracing::warn!("database {id}: its restore failed, and is tried again: {failure}");
             copy.close(format!("its restore failed, and is tried again: {failure}"));
             retry = match failure {
+                // A bare mount point has no history.
                 Failure::Node(_)
-                | Failure::Archive(ArchiveError::Disk(_) | ArchiveError::Unavailable { .. }) => {
-                    FIRST_RETRY
-                }
+                | Failure::Archive(
+                    ArchiveError::Disk(_)
+                    | ArchiveError::Unavailable { .. }
+                    | ArchiveError::WhichHistory { .. },
+                ) => FIRST_RETRY,
                 Failure::Archive(_) => (retry * 8).min(LAST_RETRY),
             };
             sleep(retry).await;
@@ -225,7 +228,7 @@ impl Restoring {
         let restore = history.restore(archived, source.at, source.accepts_loss, config, &disks);
         let report = if source.left_empty.contains(&id) {
             self.runtime.block_on(history.leave_empty(config, &disks))?;
-            vec!["it is empty, since it was added later".to_owned()]
+            vec!["it is empty, since the archive has nothing of it for that time".to_owned()]
         } else {
             self.runtime.block_on(restore)?.report()
         };
