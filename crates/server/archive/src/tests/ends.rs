@@ -172,8 +172,8 @@ async fn a_time_is_restored_only_if_the_archive_was_kept_up_until_then() {
     let rig = archived().await;
     let (until, contents) = (seconds_on(600), rig.copy.contents());
     rig.mark(until).await;
-    rig.assert_restores(seconds_on(605), &contents).await;
-    match rig.restore(seconds_on(621)).await.map(drop) {
+    rig.assert_restores(until, &contents).await;
+    match rig.restore(seconds_on(601)).await.map(drop) {
         Err(ArchiveError::LogEnds {
             whole_until,
             cause: Obstacle::Incomplete(_),

@@ -97,12 +97,14 @@ async fn what_an_earlier_release_uploaded_after_a_restart_is_not_misdated() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_time_of_an_earlier_release_is_restored() {
+async fn no_time_before_an_earlier_releases_undated_change_is_taken_for_quiet() {
     let mut rig = begun().await;
-    let (quiet, old) = (moment().await, rig.copy.contents());
+    let before = moment().await;
     rig.copy.edit_without_time(PageId(0));
     date_last_change_by_marks(&mut rig).await;
-    rig.assert_restores(quiet, &old).await;
+    assert!(matches!(obstacle(&rig, before).await, Obstacle::Undated(_)));
+    rig.assert_restores(moment().await, &rig.copy.contents())
+        .await;
 }
 
 /// Uploads it as a release whose records had no times did.
