@@ -40,6 +40,11 @@ class Damage(ArchiveCase):
         with subprocess.Popen(grow, stdout=subprocess.PIPE, text=True) as growth:
             self.assertTrue(any("All have moved" in line for line in growth.stdout or ()))
             growth.kill()
+        # The first page sets were of empty databases. Those that replace them have packs.
+        self.flush()
+        for path in self.archive.objects("/sets/"):
+            path.unlink()
+        self.flush()
         self.deliver(self.users())
         self.flush()
         saved = self.all_mail()
