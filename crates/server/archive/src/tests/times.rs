@@ -163,8 +163,9 @@ async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
     rig.flush().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
-    rig.assert_restores(hours_on(0.001), &rig.copy.contents())
-        .await;
+    let later = hours_on(0.001);
+    rig.mark(later).await;
+    rig.assert_restores(later, &rig.copy.contents()).await;
 }
 
 #[tokio::test(start_paused = true)]
