@@ -68,6 +68,7 @@ async fn several_forcings_before_the_next_page_set_are_restored() {
         if is_uploaded {
             rig.start();
             tokio::time::sleep(Duration::from_secs(1)).await;
+            rig.mark_if_uploaded().await;
         } else {
             let clock = format!("{}/clock", rig.timeline().prefix);
             rig.replace(&clock, Some("".into())).await;
@@ -97,6 +98,7 @@ async fn changes_that_a_forcing_gave_up_are_restored_only_for_their_own_time() {
     let mut records = lost.copy.read_log(Epoch(0), start, 1).await;
     survivor.copy.append(records.remove(0));
     let before = moment().await;
+    lost.mark_if_uploaded().await;
     force(&mut survivor).await;
     (survivor.assert_restores(UnixMs::LATEST, &survivor.copy.contents())).await;
     survivor

@@ -129,6 +129,7 @@ async fn a_time_between_two_forcings_is_restored_though_the_second_kept_a_longer
             tokio::time::sleep(Duration::from_secs(1)).await;
             rig.stop();
             times.push(moment().await);
+            rig.mark_if_uploaded().await;
             rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())
                 .await;
         }

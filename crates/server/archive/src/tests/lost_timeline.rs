@@ -11,6 +11,7 @@ async fn a_last_timeline_that_is_lost_fails_a_restore() {
     rig.copy.fill(0..8);
     rig.mark(UnixMs::now()).await;
     let (before, contents) = (moment().await, rig.copy.contents());
+    rig.mark(before).await;
     rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
     rig.copy.edit(0..8, 3);
     rig.mark(UnixMs::now()).await;

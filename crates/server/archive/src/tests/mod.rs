@@ -151,7 +151,7 @@ async fn pruning_keeps_every_point_since_the_cutoff_and_frees_the_rest() {
         rig.take_set().await;
         rig.copy.edit(0..200, 20);
         moments.push((moment().await, rig.copy.contents()));
-        rig.flush().await;
+        rig.mark(UnixMs::now()).await;
     }
     for (number, (cutoff, _)) in moments.iter().enumerate() {
         rig.timeline().prune(*cutoff).await.unwrap();

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
+use crate::{ArchiveError, ForeignLog, Label, Obstacle, Ownership, Takeover};
 use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
-use crate::{ForeignLog, Label, Ownership, Takeover};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
@@ -417,7 +417,32 @@ impl Rig {
         reader
     }
 
+    /// A node would have marked any past time by now, if all its log is uploaded.
     pub async fn restore(&self, at: UnixMs) -> crate::Result<Contents> {
+        let restored = self.restore_as_marked(at).await;
+        let lacks_mark = matches!(
+            restored,
+            Err(ArchiveError::LogEnds {
+                cause: Obstacle::Incomplete(_),
+                ..
+            })
+        );
+        if !lacks_mark {
+            return restored;
+        }
+        self.mark_if_uploaded().await;
+        self.restore_as_marked(at).await
+    }
+
+    pub async fn mark_if_uploaded(&self) {
+        let applied = self.copy.store.lock().applied().position;
+        (self.archiver).note_saved(UnixMs::now(), (self.timeline().epoch, applied));
+        if let Some((archive, mark)) = self.archiver.completeness() {
+            self.history.save_marks(archive, &[mark]).await.unwrap();
+        }
+    }
+
+    async fn restore_as_marked(&self, at: UnixMs) -> crate::Result<Contents> {
         let (disk, identity) = (MemoryDisk::new(), Identity([2; 16]));
         let (reader, disks) = (self.reader(), [&disk as &dyn Disk]);
         reader
