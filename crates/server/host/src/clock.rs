@@ -4,6 +4,7 @@
 //! monotonic clock. Its own wall clock is one vote among them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use candor_archive::UnixMs;
@@ -80,6 +81,24 @@ impl Readings {
         let best = clocks.iter().copied().max_by_key(votes)?;
         (votes(&best) > 1).then_some(best)
     }
+
+    /// From the earliest to the latest of the clocks that agree. If one of them is right, the true time
+    /// lies in between. Readings count both as they were taken and as carried forward, since this
+    /// node's monotonic clock may race.
+    fn agreed_range(&self, own: UnixMs) -> Option<RangeInclusive<u64>> {
+        let (agreed, max_skew_ms) = (
+            self.agreed(own)?,
+            self.precision.max_skew.as_millis() as u64,
+        );
+        let others = (self.by_node.values()).map(|(read_at, time)| (*time, read_at.elapsed()));
+        let clocks = (others.chain([(own, Duration::ZERO)]))
+            .filter(|(_, age)| *age < self.precision.reading_lifetime)
+            .map(|(time, age)| (time.0, time.0.saturating_add(age.as_millis() as u64)))
+            .filter(|(_, now)| now.abs_diff(agreed.0) <= max_skew_ms);
+        let (read, carried): (Vec<_>, Vec<_>) = clocks.unzip();
+        let range = *read.iter().min()?..=*carried.iter().max()?;
+        (read.len() > 1).then_some(range)
+    }
 }
 
 pub(crate) struct Clocks {
@@ -120,6 +139,13 @@ impl Host {
             tokio::time::sleep(ASK_AT_FIRST_EVERY).await;
         }
         self.agreed_unix_seconds()
+    }
+
+    /// Bounds on the true time, for a period that must not end early: begin it at the upper, and end
+    /// it by the lower.
+    pub fn unix_seconds_range(&self) -> Option<RangeInclusive<u64>> {
+        let range = self.0.clocks.coarse.read().agreed_range(UnixMs::now())?;
+        Some(range.start() / 1000..=range.end() / 1000)
     }
 
     /// A few nodes that are up, so that each node is asked by as few. Those that it pings come first,

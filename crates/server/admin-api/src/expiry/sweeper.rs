@@ -49,6 +49,14 @@ enum PutOff {
     Refused(#[from] Refusal),
 }
 
+/// Which of the clocks that agree a sweep goes by. Either choice keeps mail for longer.
+enum TimeBound {
+    /// For finding what is due.
+    Earliest,
+    /// For noting what has arrived.
+    Latest,
+}
+
 impl Sweeper {
     pub fn new(admin: &Admin) -> Self {
         Self {
@@ -95,7 +103,7 @@ impl Sweeper {
         .collect()
     }
 
-    async fn present_sweep(&mut self) -> Result<ExpirySweep, PutOff> {
+    async fn present_sweep(&mut self, bound: TimeBound) -> Result<ExpirySweep, PutOff> {
         if self
             .recorded
             .is_none_or(|(_, at)| at.elapsed() > MAX_RULE_AGE)
@@ -109,11 +117,11 @@ impl Sweeper {
                 .max(self.overseer.expiry_order()),
         );
         rule.precision_seconds().ok_or(PutOff::NoRule)?;
-        let unix_seconds = self
-            .service
-            .host
-            .agreed_unix_seconds()
-            .ok_or(PutOff::NoTime)?;
+        let range = (self.service.host.unix_seconds_range()).ok_or(PutOff::NoTime)?;
+        let unix_seconds = match bound {
+            TimeBound::Earliest => *range.start(),
+            TimeBound::Latest => *range.end(),
+        };
         Ok(ExpirySweep { rule, unix_seconds })
     }
 
@@ -127,7 +135,7 @@ impl Sweeper {
         host.ask_database(database, Operation::Query(Query::AccountsConfirmed))
             .await?;
         loop {
-            let sweep = self.present_sweep().await?;
+            let sweep = self.present_sweep(TimeBound::Earliest).await?;
             let query = Query::Retention(RetentionQuery::ToSweep { sweep, after });
             let answer = host.ask_database(database, Operation::Query(query)).await?;
             let Answer::Retention(RetentionAnswer::ToSweep { accounts, next }) = answer else {
@@ -163,14 +171,14 @@ impl Sweeper {
         for folder in candor_mail::expiring_folders(names) {
             while self.expire_some(account, &folder.name).await? == MAX_EXPIRED_AT_ONCE {}
         }
-        let note = RetentionChange::NoteArrivals(self.present_sweep().await?);
+        let note = RetentionChange::NoteArrivals(self.present_sweep(TimeBound::Latest).await?);
         self.service.ask(account, change(note)).await?;
         Ok(())
     }
 
     /// Returns how many messages are known to have gone.
     async fn expire_some(&mut self, account: &Address, name: &str) -> Result<u64, PutOff> {
-        let (folder, sweep) = (name.into(), self.present_sweep().await?);
+        let (folder, sweep) = (name.into(), self.present_sweep(TimeBound::Earliest).await?);
         let began = Instant::now();
         match self
             .service
