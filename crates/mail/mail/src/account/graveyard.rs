@@ -45,10 +45,20 @@ pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(highest.map_or(FolderId(0), |it| it.folder))
 }
 
+/// Of any deleted account, as that timeline shows it.
+pub(crate) fn highest_shown(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<u32> {
+    Ok((highest_folder(pages)?.0).saturating_add(validity::lift(timeline)))
+}
+
 /// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.
 pub(crate) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
     Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
+}
+
+/// Whether a page of the directory or of this tree has ever been given up.
+pub(crate) fn may_have_lost_accounts(pages: &mut dyn ReadPages) -> Result<bool> {
+    Ok(unless_damaged(highest_forgotten(pages))?.is_none_or(|it| it == FolderId(u32::MAX)))
 }
 
 /// For slots that come from a database whose [`highest_forgotten`] is that.

@@ -9,7 +9,6 @@ use candor_tree::{KeyRange, Tree};
 
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, doubt, graveyard};
-use crate::folder::validity;
 use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop, Time};
@@ -91,17 +90,12 @@ pub(crate) fn query(pages: &mut dyn ReadPages, export: &Export, now: Time) -> Re
             }
         }
         Export::UsedIds => Exported::UsedIds(UsedIds {
-            highest: FolderId(highest_shown(pages, now)?),
+            highest: FolderId(graveyard::highest_shown(pages, now.timeline)?),
             forgotten: graveyard::highest_forgotten(pages)?,
         }),
     };
     let pages = outside;
     Ok(Unversioned { answer, pages })
-}
-
-/// Of any deleted account.
-fn highest_shown(pages: &mut dyn ReadPages, now: Time) -> Result<u32> {
-    Ok((graveyard::highest_folder(pages)?.0).saturating_add(validity::lift(now.timeline)))
 }
 
 fn tree_of(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Tree>> {
@@ -154,7 +148,7 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
         former.last_validity = Some(match former.last_validity {
             Some(last) => last.in_timeline(now.timeline),
             None => LastValidity {
-                shown: highest_shown(pages, now)?,
+                shown: graveyard::highest_shown(pages, now.timeline)?,
                 stamp: now.timeline,
                 own_timeline: now.timeline,
             },

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use candor_store::{Interrupt, PageId, WritePages};
 use candor_tree::{Tree, space, value};
 
-use crate::account::graveyard;
+use crate::account::{doubt, graveyard};
 use crate::folder::conversion;
 use crate::job::Result;
 use crate::job::stop::unless_damaged;
@@ -40,6 +40,10 @@ pub(crate) fn renew(
         Owner::Receipts if empty(pages, receipts::TREE, page)? => {
             receipts::begin_era(pages, known.next_era)?;
             unless_damaged(graveyard::back_up(pages))?;
+            // Only the receipts said whether the operator has confirmed the accounts since.
+            if graveyard::may_have_lost_accounts(pages)? {
+                doubt::raise(pages)?;
+            }
         }
         _ => return Ok(false),
     }

@@ -68,6 +68,22 @@ fn a_lost_summary_is_worked_out_again_with_its_free_space() {
 }
 
 #[test]
+fn mail_for_accounts_that_were_given_up_still_waits_once_the_receipts_are_lost() {
+    let (mut trio, _) = with_mail();
+    trio.lose(&[DIRECTORY]);
+    trio.scrub_until_named(1);
+    trio.run_for(600 * SECOND);
+    let (page, from) = (DIRECTORY, String::new());
+    (trio.change(BOB, Change::GiveUpAccounts { page, from })).unwrap();
+    trio.lose(&[RECEIPTS]);
+    assert_eq!(trio.change(ANN, create_accounts([ANN])), TRY_AGAIN);
+    trio.run_for(5 * SECOND);
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    let answer = trio.ask(BOB, Query::Recipient);
+    assert_eq!(answer, Err(Refusal::AccountsInDoubt));
+}
+
+#[test]
 fn lost_receipts_stop_no_new_change_and_let_no_old_one_happen_twice() {
     let (mut trio, _) = with_mail();
     let first = trio.new_call(ANN, Operation::Change(letter(b'd')));
