@@ -70,6 +70,30 @@ fn an_old_export_does_not_replace_a_renumbered_folder_under_its_validity() {
 }
 
 #[test]
+fn nor_a_deleted_folder_of_an_account_whose_values_are_shown_shifted() {
+    for is_added_again in [false, true] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        // As for an address that has moved in a growth, and was then deleted and added again.
+        let shift = |pages: &mut dyn candor_store::WritePages| {
+            let mut listing = crate::account::directory::require(pages, &address(ANN))?;
+            listing.validity_shift = 1000;
+            crate::account::directory::put(pages, &address(ANN), &listing)
+        };
+        lone.write(shift).unwrap();
+        lone.must(ANN, create_folder("Bills"));
+        lone.append_to("Bills");
+        let exported = lone.validity("Bills");
+        lone.must(ANN, delete_folder("Bills"));
+        if is_added_again {
+            lone.must(ANN, Change::DeleteAccount);
+            lone.must(ANN, create_accounts([ANN]));
+        }
+        lone.transfer("Bills", exported);
+        assert_ne!(lone.validity("Bills"), exported);
+    }
+}
+
+#[test]
 fn nor_an_emptied_folder_that_another_source_has_filled_since() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, create_folder("Work"));

@@ -8,7 +8,7 @@ pub(crate) mod hidden;
 pub(crate) mod origin;
 pub(crate) mod past_transfers;
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::accounts::MAX_SEED;
 use crate::account::limits;
@@ -223,8 +223,14 @@ impl Transfer<'_, '_> {
         let is_doubtful = own.is_doubtful
             || former.is_doubtful
             || validity.0 <= graveyard::highest_forgotten(pages)?.0
+            // It may take the place of an account that was undone, however late it was added.
+            || listing.timeline != Epoch(0)
             || doubt::may_lack_history(pages, &listing, self.now.timeline)?;
-        Ok(own.contains(validity) || former.contains(validity) || (is_doubtful && !is_vouched_for))
+        let stored = listing.original_validity(validity, self.now.timeline);
+        Ok(own.contains(validity)
+            || own.contains(stored)
+            || former.contains(validity)
+            || (is_doubtful && !is_vouched_for))
     }
 
     fn discard(

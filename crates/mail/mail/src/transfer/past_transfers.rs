@@ -48,7 +48,10 @@ impl Spent {
             let spent = Past::read(pages, tree)?.spent_in(listing.arrival.timeline(timeline));
             self.is_all |= spent.is_all;
             self.is_doubtful |= spent.is_doubtful;
-            spent.listed.into_iter().for_each(|it| self.insert(it));
+            for stored in spent.listed {
+                self.insert(stored);
+                self.insert(listing.validity(stored, timeline));
+            }
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
                 let is_shifted =
