@@ -349,7 +349,7 @@ fn an_account_that_an_earlier_release_deleted_does_not_get_its_validity_back() {
 }
 
 #[test]
-fn after_forcing_only_an_account_that_is_new_since_the_confirmation_keeps_validities() {
+fn after_forcing_validities_are_kept_only_on_the_operators_word() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     let keeps = |lone: &mut Lone, name: &str| {
         lone.transfer(name, KEPT);
@@ -370,7 +370,8 @@ fn after_forcing_only_an_account_that_is_new_since_the_confirmation_keeps_validi
     lone.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
     lone.must(ANN, Change::ConfirmAccounts);
     lone.must(ANN, create_accounts([ANN]));
-    assert!(keeps(&mut lone, "New"));
+    assert!(!keeps(&mut lone, "New"));
+    assert!(keeps(&mut lone, "Vouched"));
 }
 
 #[test]
