@@ -9,8 +9,8 @@ use std::time::Duration;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{KeyRange, Progress, Tree};
 
-use crate::account::directory;
 use crate::account::graveyard::{DUE, SERVED, TREE};
+use crate::account::{directory, doubt};
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
@@ -79,7 +79,12 @@ pub(crate) fn schedule_again(
 }
 
 /// Returns when the account will be looked at, which is `due` or up to an hour later.
-fn schedule_at(pages: &mut dyn WritePages, address: &Address, due: u64, now: Time) -> Result<u64> {
+pub(crate) fn schedule_at(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    due: u64,
+    now: Time,
+) -> Result<u64> {
     save_served_seconds(pages, now)?;
     let hour = due.div_ceil(EXPIRY_INTERVAL.as_secs());
     let key = [&[DUE][..], &hour.to_be_bytes(), address.as_str().as_bytes()].concat();
@@ -94,6 +99,10 @@ pub(crate) fn seconds_until(pages: &mut dyn ReadPages, due: u64) -> Result<u64> 
 /// Destroys some of what is due. An account whose root is damaged is left for a later call.
 pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     if records::first_key(pages, TREE, KeyRange::prefix(&[DUE]))?.is_none() {
+        return Ok(Progress::Done);
+    }
+    // A forcing or a restore may have undone a legal hold.
+    if unless_damaged(doubt::are_confirmed(pages, now.timeline))? != Some(true) {
         return Ok(Progress::Done);
     }
     let (saved, interval) = (Served::read(pages)?, EXPIRY_INTERVAL.as_secs());
