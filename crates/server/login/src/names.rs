@@ -33,7 +33,7 @@ pub enum Meaning {
 impl Meaning {
     /// An address that is no alias takes one call.
     pub async fn of(service: &impl MailService, address: &Address) -> Result<Self, Refusal> {
-        let answer = match service.level() >= ALIASES_LEVEL {
+        let answer = match service.has_reached(ALIASES_LEVEL, address).await? {
             true => {
                 service
                     .ask(address, Operation::Query(Query::Profile(None)))

@@ -64,13 +64,20 @@ async fn ask_owner(
     after: Option<Address>,
 ) -> Result<(Vec<(Address, AddressUse)>, u16), Refusal> {
     let first_owner = host.layout().database_of(slots.first);
-    let query = Operation::Query(Query::Export(match host.level() >= ALIASES_LEVEL {
-        true => Export::Directory { slots, after },
-        false => Export::Served { slots, after },
-    }));
     let (mut database, started) = (first_owner, Instant::now());
     while started.elapsed() < OWNER_TIMEOUT {
-        match host.ask_database(database, query.clone()).await {
+        // This node may not have heard of the level yet.
+        let has_names = host.level() >= ALIASES_LEVEL
+            || matches!(
+                (host.ask_database(database, Operation::Query(Query::Level))).await?,
+                Answer::Level(ALIASES_LEVEL..)
+            );
+        let after = after.clone();
+        let query = Operation::Query(Query::Export(match has_names {
+            true => Export::Directory { slots, after },
+            false => Export::Served { slots, after },
+        }));
+        match host.ask_database(database, query).await {
             Ok(Answer::Exported(Exported::Served { found, last_slot })) => {
                 let plain = |address| (address, AddressUse::Account { name: None });
                 return Ok((found.into_iter().map(plain).collect(), last_slot));

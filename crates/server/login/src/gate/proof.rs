@@ -126,7 +126,13 @@ impl<Service: MailService> Gate<Service> {
     async fn find(&self, name: &Address) -> Result<Option<NamedAccount>, Denial> {
         let meaning = Meaning::of(&self.service, name).await;
         let account = meaning.or(Err(Denial::Unavailable))?.into_account();
-        Ok(account.filter(|it| it.name() == name))
+        let account = account.filter(|it| it.name() == name);
+        if let Some(it) = &account {
+            let (address, incarnation) = (&it.first_address, it.profile.incarnation);
+            let check = self.service.require_no_undone_lockout(address, incarnation);
+            check.await.or(Err(Denial::Unavailable))?;
+        }
+        Ok(account)
     }
 
     /// For a client that has proved who it is.
