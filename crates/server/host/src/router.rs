@@ -49,7 +49,10 @@ async fn is_wanted(request: &Request) -> bool {
     };
     let reverses_a_decision = matches!(
         change,
-        Change::ReviveAccount { .. } | Change::ConfirmAccounts | Change::GiveUpAccounts { .. }
+        Change::ReviveAccount { .. }
+            | Change::ReviveAs { .. }
+            | Change::ConfirmAccounts
+            | Change::GiveUpAccounts { .. }
     );
     match change.is_destructive() || reverses_a_decision {
         true => is_still_wanted(Effect::MayUndoLaterWork).await,

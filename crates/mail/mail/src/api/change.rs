@@ -178,10 +178,18 @@ pub enum Change {
         uids: Option<UidSet>,
         known: ModSeq,
     },
+    /// Like `ReviveAccount`. An account that it makes has this name and namespace from the start. From level 5 on.
+    ReviveAs {
+        was: Incarnation,
+        locked: Account,
+        name: Option<Address>,
+        namespace: Namespace,
+    },
 }
 
 /// From this level on, a command's check and its change are one [`Change`].
 pub const CHECKED_CHANGES_LEVEL: u64 = 5;
+pub const REVIVE_AS_LEVEL: u64 = 5;
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
 const LEVEL_OF_SHARED_COMMITS: u64 = 4;
 pub const MAX_FLAG_CHANGES: usize = 64;
@@ -248,6 +256,7 @@ impl Change {
             | Self::GiveUpRedirect { .. }
             | Self::EditOutbox { .. }
             | Self::ReviveAccount { .. }
+            | Self::ReviveAs { .. }
             | Self::CreateFolder { .. }
             | Self::Upload { .. }
             | Self::RenewUpload { .. }

@@ -21,6 +21,7 @@ mod salvage;
 mod slots;
 mod summaries;
 mod transfer;
+mod uid_history;
 mod values;
 
 pub use access::*;
@@ -45,4 +46,5 @@ pub use salvage::*;
 pub use slots::*;
 pub use summaries::*;
 pub use transfer::*;
+pub use uid_history::*;
 pub use values::*;

@@ -132,4 +132,6 @@ pub enum Query {
     RecipientOfAlias(AccountId),
     /// `EmailIds`, of the first of `uids` that exist. From level 4 on.
     EmailIds { folder: FolderId, uids: UidSet },
+    /// `UidHistory`, even of a closed folder. From level 5 on.
+    UidHistory { folder: FolderId },
 }

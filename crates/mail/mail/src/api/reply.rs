@@ -128,6 +128,7 @@ pub enum Answer {
         ids: Vec<(Uid, ObjectId)>,
         next: Option<Uid>,
     },
+    UidHistory(UidHistory),
 }
 
 /// What has become of an account that existed at some time.

@@ -48,6 +48,7 @@ impl Listing {
             has_long_change: false,
             last_login_day: 0,
             folder_skips: self.first_skips,
+            timeline: Default::default(),
         };
         for folder in &self.default_folders {
             header.last_folder = id_after(header.last_folder)?;

@@ -185,6 +185,7 @@ impl FolderEdit {
             self.remember_keywords(pages, spare_bytes)?;
         }
         header.recount(&self.before, &self.folder)?;
+        self.folder.timeline_start = self.before.start_of(header.timeline);
         self.folder.save(pages, self.tree)?;
         // A head takes a page, which a full disk keeps for better uses.
         if self.folder.has_runs && pages.growth_limit().is_some() {

@@ -41,6 +41,7 @@ impl FolderState {
             raised_validity: None,
             has_runs: false,
             converted_chunks: 0,
+            timeline_start: None,
         }
     }
 

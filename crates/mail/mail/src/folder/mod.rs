@@ -14,5 +14,6 @@ pub(crate) mod recent;
 pub(crate) mod rows;
 pub(crate) mod skips;
 pub(crate) mod stand_ins;
+mod uid_history;
 pub(crate) mod vacated;
 pub(crate) mod validity;

@@ -32,6 +32,7 @@ pub(super) fn apply(
     };
     let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
     let has_object_ids = level::allows(pages, crate::OBJECT_IDS_LEVEL)?;
+    let has_uid_history = level::allows(pages, crate::UID_HISTORY_LEVEL)?;
     // It serves one opening. An account's first change gives it a tree, and so another listing.
     let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
@@ -39,6 +40,9 @@ pub(super) fn apply(
         mailbox.saving_unix_seconds = saving_unix_seconds;
         mailbox.id_salt = u64::from(has_object_ids) * mailbox.arrival.skips(now.skips);
         mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
+        if has_uid_history {
+            mailbox.header.timeline = mailbox.arrival.timeline(now.timeline);
+        }
         mailbox.invite_sweep(pages, change).map(|()| mailbox)
     };
     let begin_at = |pages: &mut dyn WritePages, mailbox, task, advance| {
@@ -80,6 +84,21 @@ pub(super) fn apply(
         Change::EditNames(edit) => aliases::edit(pages, address, edit)?,
         Change::ReviveAccount { was, locked } => {
             let revival = former::revive(pages, address, (*was, locked), now)?;
+            return Ok(Some(Answer::Revival(revival)));
+        }
+        Change::ReviveAs {
+            was,
+            locked,
+            name,
+            namespace,
+        } => {
+            let revival = former::revive(pages, address, (*was, locked), now)?;
+            if matches!(revival, crate::Revival::Made | crate::Revival::MadeLocked) {
+                let mut listing = directory::require(pages, address)?;
+                listing.naming.has_aliases |= name.is_some();
+                (listing.naming.name, listing.namespace) = (name.clone(), namespace.clone());
+                directory::put(pages, address, &listing)?;
+            }
             return Ok(Some(Answer::Revival(revival)));
         }
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,

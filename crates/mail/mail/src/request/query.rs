@@ -156,6 +156,9 @@ pub(crate) fn query(
         Query::EmailIds { folder, uids } => {
             open(pages)?.email_ids(pages, *folder, uids, timeline)?
         }
+        &Query::UidHistory { folder } => {
+            Answer::UidHistory(open(pages)?.uid_history(pages, folder, timeline)?)
+        }
         Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
         Query::Marked { folder } => {
             let mailbox = open(pages)?;

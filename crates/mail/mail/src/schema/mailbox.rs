@@ -47,6 +47,8 @@ record! {
         15 => last_login_day: u32,
         /// Level 4. The count of skips that `last_folder` has heeded.
         42 => folder_skips: u64,
+        /// Level 5. The account's timeline, at its last change.
+        53 => timeline: Epoch,
     }
 
     /// The size of a list of names.
@@ -90,6 +92,17 @@ record! {
         18 => has_runs: bool,
         /// Level 3. While it is converted, so many chunks have runs as well.
         19 => converted_chunks: u32,
+        /// Level 5. Absent until it changes after a forcing or a restore.
+        24 => timeline_start: Option<TimelineStart>,
+    }
+
+    /// A folder's first change in a timeline.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct TimelineStart {
+        1 => timeline: Epoch,
+        /// That of the change before, and the UIDNEXT that it left.
+        2 => earlier: Epoch,
+        3 => uid_next: Uid,
     }
 
     /// How much of the count of skips a folder has heeded.

@@ -223,7 +223,7 @@ layouts! {
         last_folder: FolderId(from.take()?),
         last_stored: StoredId(from.take()?),
         has_long_change: from.take()?,
-        last_login_day: 0, folder_skips: 0,
+        last_login_day: 0, folder_skips: 0, timeline: Epoch(0),
     };
     Named = |from| Self { id: FolderId(from.take()?), uses: Uses(from.take()?) };
     FolderState = |from| Self {
@@ -246,6 +246,7 @@ layouts! {
         raised_validity: from.last(|from| from.take().map(UidValidity))?,
         has_runs: false,
         converted_chunks: 0,
+        timeline_start: None,
     };
     StoredMessage = |from| Self {
         references: from.take()?,

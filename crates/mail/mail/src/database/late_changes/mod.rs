@@ -193,7 +193,10 @@ impl LateChanges {
                 }
                 // Deleting or reviving an account and changing its access can overwrite each other.
                 if operation.controls_access()
-                    || matches!(operation, Operation::Change(Change::ReviveAccount { .. }))
+                    || matches!(
+                        operation,
+                        Operation::Change(Change::ReviveAccount { .. } | Change::ReviveAs { .. })
+                    )
                 {
                     self.note_change(other_part(account), end);
                     self.end_hold(other_part(account));
