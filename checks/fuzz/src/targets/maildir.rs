@@ -18,7 +18,7 @@ pub fn run(input: &[u8]) {
     let letters = keywords.letters_of(&keywords.flags_of(&text));
     let again = keywords.flags_of(&format!("name:2,{letters}"));
     assert_eq!(keywords.letters_of(&again), letters);
-    for name in parse_subscriptions(&text) {
+    for name in parse_subscriptions(&text, '.', None) {
         assert_eq!(canonical_name(&name), name);
     }
     let served = with_crlf(Bytes::copy_from_slice(input));

@@ -46,6 +46,7 @@ impl Export {
                 copy_is_maildir: true,
             };
             let mut written = MaildirSource::new(self.target.clone());
+            written.namespace = Some(account.namespace().await?);
             let comparison = compare(&mut account, &mut written, &outcome, strictness).await?;
             for it in Unsent::without_duplicates(unsent) {
                 add_to_inbox(&self.target, &it)?;

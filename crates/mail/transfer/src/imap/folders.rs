@@ -1,11 +1,12 @@
 //! The source's folders and subscriptions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{INBOX, Namespace, SEPARATOR, Uses};
 use candor_protocol::imap::spelling::{USES, utf7};
 
 use super::ImapSource;
+use super::login::command;
 use super::response::{Response, Value};
 use crate::fitting::fitted_name;
 use crate::source::MAX_NAMES;
@@ -13,6 +14,8 @@ use crate::{Error, Omitted, Result, SourceFolder, Survey};
 
 /// Far longer than a name that Candor takes.
 const MAX_NAME_BYTES: usize = 4096;
+/// The response codes that say that a name is no folder.
+const DENIALS: [&str; 3] = ["[NONEXISTENT]", "[CANNOT]", "[TRYCREATE]"];
 
 struct Listed {
     /// As apps show it.
@@ -25,7 +28,7 @@ struct Listed {
 /// What NAMESPACE says.
 #[derive(Default)]
 struct Namespaces {
-    /// Each prefix, with its separator.
+    /// Each prefix as it is sent, with its separator.
     personal: Vec<(String, Option<char>)>,
     /// The prefixes of other people's mail, as they are sent.
     foreign: Vec<String>,
@@ -43,10 +46,26 @@ impl Listed {
 }
 
 impl Namespaces {
+    /// The prefix that makes a name another's, if any. A name belongs to the longest that it has.
+    fn foreign_prefix(&self, name: &str) -> Option<&str> {
+        let has = |prefix: &str| {
+            (name.get(..prefix.len())).is_some_and(|it| it.eq_ignore_ascii_case(prefix))
+        };
+        let own = self.personal.iter().filter(|(prefix, separator)| {
+            has(prefix) || separator.is_some_and(|it| prefix.strip_suffix(it) == Some(name))
+        });
+        let own_bytes = own.map(|it| it.0.len()).max();
+        let own_bytes = own_bytes.or(self.personal.is_empty().then_some(0));
+        let foreign = self.foreign.iter().map(String::as_str);
+        let foreign = foreign.filter(|it| name.starts_with(it) && name != INBOX);
+        (foreign.max_by_key(|it| it.len())).filter(|it| Some(it.len()) > own_bytes)
+    }
+
     /// Without a prefix every name stays as it is, so such a one is preferred.
     fn choose(&self, inbox: Option<&Listed>, survey: &mut Survey) -> Namespace {
         let personal = self.personal.iter().min_by_key(|it| !it.0.is_empty());
         let (prefix, separator) = personal.map_or(("", None), |it| (&it.0, it.1));
+        let prefix = &decode(prefix);
         let separator = separator.or(inbox.and_then(|it| it.separator));
         let separator = separator.unwrap_or(SEPARATOR);
         Namespace::new(prefix, separator).unwrap_or_else(|why| {
@@ -60,21 +79,23 @@ impl Namespaces {
 impl ImapSource {
     pub(super) async fn survey_folders(&mut self) -> Result<Survey> {
         let namespaces = self.namespaces().await?;
-        let foreign = &namespaces.foreign;
-        let prefix_of = |name: &str| foreign.iter().find(|it| name.starts_with(it.as_str()));
         let has_uses = ["SPECIAL-USE", "LIST-EXTENDED"].map(|it| self.offered.contains(it));
         let options = match has_uses {
             [true, true] => " RETURN (SPECIAL-USE)",
             _ => "",
         };
-        let (names, mut survey) = (self.list_names("LIST", options).await?, Survey::default());
+        let names = self.list_names("LIST", options, &namespaces).await?;
+        let mut survey = Survey::default();
         let namespace = namespaces.choose(names.get(INBOX), &mut survey);
         survey.excluded = self.excluded.also_as_stored(&namespace);
         for (source_name, listed) in names {
-            if !listed.is_folder {
+            let foreign_prefix = namespaces.foreign_prefix(&source_name);
+            if !listed.is_folder
+                && (foreign_prefix.is_some() || self.is_mere_name(&source_name).await?)
+            {
                 continue;
             }
-            if let Some(prefix) = prefix_of(&source_name) {
+            if let Some(prefix) = foreign_prefix {
                 let what = format!("the shared folders under {prefix:?}");
                 survey.left_out.insert(Omitted::Unwanted.of(what));
                 continue;
@@ -105,15 +126,29 @@ impl ImapSource {
                 source_name,
             });
         }
-        for (source_name, listed) in self.list_names("LSUB", "").await? {
+        for (source_name, listed) in self.list_names("LSUB", "", &namespaces).await? {
             let name = listed.stored_name(&namespace);
-            if prefix_of(&source_name).is_none() && !survey.excluded.covers(&name, &source_name) {
+            if namespaces.foreign_prefix(&source_name).is_none()
+                && !survey.excluded.covers(&name, &source_name)
+            {
                 survey.subscriptions.insert(name);
             }
         }
         survey.tell_namesakes_apart();
         survey.namespace = Some(namespace);
         Ok(survey)
+    }
+
+    /// Dovecot lists a folder whose directory it cannot enter as `\Noselect` too. Only EXAMINE's code tells.
+    async fn is_mere_name(&mut self, name: &str) -> Result<bool> {
+        match self.examine(name).await {
+            Err(Error::SourceRefused { answer, .. }) => {
+                let code = answer.split(' ').nth(1).filter(|it| it.starts_with('['));
+                let is_denial = |code: &str| DENIALS.iter().any(|it| it.eq_ignore_ascii_case(code));
+                Ok(code.is_none_or(is_denial))
+            }
+            opened => opened.map(|_| false),
+        }
     }
 
     async fn namespaces(&mut self) -> Result<Namespaces> {
@@ -123,11 +158,10 @@ impl ImapSource {
                 && let [word, personal, foreign @ ..] = &values[..]
                 && word.is("NAMESPACE")
             {
-                let personal = parse_namespaces(personal).map(|(it, by)| (decode(&it), by));
                 let foreign = foreign.iter().flat_map(parse_namespaces).map(|it| it.0);
                 found = Namespaces {
-                    personal: personal.collect(),
-                    foreign: foreign.filter(|it| !it.is_empty()).collect(),
+                    personal: parse_namespaces(personal).collect(),
+                    foreign: foreign.collect(),
                 };
             }
             Ok(())
@@ -138,13 +172,28 @@ impl ImapSource {
         Ok(found)
     }
 
-    /// By the source's own names.
+    /// By the source's own names. A bare `*` need not enter a namespace, so each is asked for.
     async fn list_names(
         &mut self,
         verb: &'static str,
         options: &str,
+        namespaces: &Namespaces,
     ) -> Result<BTreeMap<String, Listed>> {
+        let prefixes = namespaces.personal.iter().map(|it| it.0.as_str());
         let mut names = BTreeMap::new();
+        for prefix in BTreeSet::from_iter(prefixes.chain([""])) {
+            let lines = command(verb, &["", &format!("{prefix}*")], options);
+            self.add_names(verb, &lines, &mut names).await?;
+        }
+        Ok(names)
+    }
+
+    async fn add_names(
+        &mut self,
+        verb: &'static str,
+        lines: &[Vec<u8>],
+        names: &mut BTreeMap<String, Listed>,
+    ) -> Result<()> {
         let note = |response| {
             if let Response::Data(values) = response
                 && values.first().is_some_and(|it| it.is(verb))
@@ -157,9 +206,8 @@ impl ImapSource {
                 false => Ok(()),
             }
         };
-        let command = format!("{verb} \"\" \"*\"{options}");
-        (self.connection.run(verb, &[command.as_bytes()], note)).await?;
-        Ok(names)
+        let lines = Vec::from_iter(lines.iter().map(Vec::as_slice));
+        self.connection.run(verb, &lines, note).await
     }
 }
 

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use candor_mail::INBOX;
+use candor_mail::{INBOX, Namespace};
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
@@ -84,14 +84,15 @@ async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Re
         names_digest: digest_names(&survey),
         ..Outcome::default()
     };
+    let namespace = &survey.namespace.clone().unwrap_or_default();
     for folder in &survey.folders {
-        let written = write_folder(source, folder, root, progress, &mut outcome).await;
+        let written = write_folder(source, folder, namespace, root, progress, &mut outcome).await;
         written.map_err(Error::in_folder(&folder.name))?;
     }
     put(
         root,
         SUBSCRIPTIONS,
-        format::spell_subscriptions(&survey.subscriptions),
+        format::spell_subscriptions(&survey.subscriptions, namespace),
     )?;
     // Dovecot gives new folders a higher UIDVALIDITY than this.
     let highest = survey.folders.iter().map(|it| it.uid_validity.0).max();
@@ -104,6 +105,7 @@ async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Re
 async fn write_folder(
     source: &mut impl Source,
     folder: &SourceFolder,
+    namespace: &Namespace,
     root: &Path,
     progress: &Progress,
     outcome: &mut Outcome,
@@ -113,9 +115,9 @@ async fn write_folder(
     outcome.left_out.extend(listing.left_out.iter().cloned());
     let mut path = root.to_owned();
     if folder.name != INBOX {
-        path.push(directory_name(&folder.name, outcome));
+        path.push(directory_name(&folder.name, namespace, outcome));
         fs::create_dir(&path).map_err(Error::file(&path))?;
-        put(&path, "maildirfolder", "")?;
+        put(&path, format::FOLDER_MARKER, "")?;
     }
     for part in ["cur", "new", "tmp"].map(|part| path.join(part)) {
         fs::create_dir(&part).map_err(Error::file(part))?;
@@ -143,8 +145,8 @@ async fn write_folder(
 }
 
 /// A name that is too long for one keeps its start, and gets a digest of the whole.
-fn directory_name(name: &str, outcome: &mut Outcome) -> String {
-    let stored = |name: &str| format!(".{}", format::stored_name(name, "."));
+fn directory_name(name: &str, namespace: &Namespace, outcome: &mut Outcome) -> String {
+    let stored = |name: &str| format!(".{}", format::stored_name(name, ".", namespace));
     let fits = |name: &str| stored(name).len() <= MAX_FILE_NAME_BYTES;
     if fits(name) {
         return stored(name);

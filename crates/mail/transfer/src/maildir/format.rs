@@ -11,7 +11,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use bytes::Bytes;
-use candor_mail::{Flags, SEPARATOR, Uid, UidValidity, canonical_name};
+use candor_mail::{Flags, Namespace, SEPARATOR, Uid, UidValidity, canonical_name};
 use candor_protocol::imap::spelling::utf7;
 use candor_protocol::pop3::uidls::{self, Kept};
 
@@ -20,6 +20,8 @@ use crate::source::is_keyword;
 pub(super) const UID_LIST: &str = "dovecot-uidlist";
 pub(super) const KEYWORDS: &str = "dovecot-keywords";
 pub(super) const SUBSCRIPTIONS: &str = "subscriptions";
+/// An empty file in each folder of Maildir++ but INBOX.
+pub(super) const FOLDER_MARKER: &str = "maildirfolder";
 pub(super) const MAX_KEYWORDS: usize = 26;
 /// In the order in which a name has them.
 const LETTERS: [(char, u8); 5] = [
@@ -200,34 +202,56 @@ fn letters_in(file_name: &str) -> &str {
     letters.split(',').next().unwrap_or_default()
 }
 
-pub fn parse_subscriptions(text: &str) -> BTreeSet<String> {
+/// A file without the header has the `old_separator` between levels, which is that of the layout.
+pub fn parse_subscriptions(
+    text: &str,
+    old_separator: char,
+    namespace: Option<&Namespace>,
+) -> BTreeSet<String> {
     let (names, separator) = text
         .strip_prefix("V\t2\n")
-        .map_or((text, '.'), |it| (it, '\t'));
+        .map_or((text, old_separator), |it| (it, '\t'));
     let names = names.lines().filter(|line| !line.is_empty());
-    names.map(|it| folder_name(it.split(separator))).collect()
+    names
+        .map(|it| folder_name(it.split([separator, '/']), namespace))
+        .collect()
 }
 
-pub(super) fn spell_subscriptions(names: &BTreeSet<String>) -> String {
-    let lines = names.iter().map(|name| stored_name(name, "\t") + "\n");
+pub(super) fn spell_subscriptions(names: &BTreeSet<String>, namespace: &Namespace) -> String {
+    let lines = names
+        .iter()
+        .map(|name| stored_name(name, "\t", namespace) + "\n");
     ["V\t2\n\n".to_owned()].into_iter().chain(lines).collect()
 }
 
-pub(super) fn folder_name<'l>(levels: impl Iterator<Item = &'l str>) -> String {
+/// Within a level of the name, which only a server with another separator allows.
+pub(super) fn has_slash(directory: &str) -> bool {
+    directory.contains("\\2f")
+}
+
+/// Candor stores a slash within a level as the namespace's separator. If that is not known, it is most likely a dot.
+pub(super) fn folder_name<'l>(
+    levels: impl Iterator<Item = &'l str>,
+    namespace: Option<&Namespace>,
+) -> String {
+    let separator = namespace.map(Namespace::separator);
+    let slash = String::from(separator.filter(|&it| it != SEPARATOR).unwrap_or('.'));
     let levels = levels.map(|level| {
         let level = (ESCAPES.iter()).fold(level.to_owned(), |it, (plain, code)| {
             it.replace(code, plain)
         });
-        utf7::decode(level.as_bytes()).unwrap_or(level)
+        let level = utf7::decode(level.as_bytes()).unwrap_or(level);
+        level.replace(SEPARATOR, &slash)
     });
     canonical_name(&Vec::from_iter(levels).join(SEPARATOR.encode_utf8(&mut [0; 4])))
 }
 
-pub(super) fn stored_name(name: &str, separator: &str) -> String {
+pub(super) fn stored_name(name: &str, separator: &str, namespace: &Namespace) -> String {
     // Just what the plugin escapes, or it would not find the folder. Other names are right without it.
     let escape = |level: &str| {
-        let level = utf7::encode(level)
+        let level = utf7::encode(&namespace.show_path(level))
             .replace('\\', "\\5c")
+            .replace('/', "\\2f")
             .replace('.', "\\2e");
         match level.strip_prefix('~') {
             Some(rest) => format!("\\7e{rest}"),

@@ -5,6 +5,7 @@ mod export;
 mod format;
 mod index_log;
 mod source;
+mod survey;
 mod uidls;
 
 pub(crate) use directory::{Directory, is_stray_byte};

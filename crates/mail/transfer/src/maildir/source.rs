@@ -5,20 +5,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use candor_mail::Namespace;
-use candor_mail::{INBOX, InternalDate, MAX_LEVELS, ModSeq, Uid, UidValidity, Uses};
-use candor_text::Text;
+use candor_mail::{InternalDate, ModSeq, Uid, UidValidity};
 use rustix::fs::{FileType, Stat};
 
 use super::directory::{Directory, kind};
-use super::format::{self, KEYWORDS, Keywords, SUBSCRIPTIONS, UID_LIST, UidList, with_crlf};
+use super::format::{self, KEYWORDS, Keywords, UID_LIST, UidList, with_crlf};
+use super::survey::survey;
 use crate::Omitted;
-use crate::fitting::fitted_name;
 use crate::pump::off_thread;
-use crate::source::MAX_NAMES;
 use crate::{Error, Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
 
 /// For a folder that Dovecot has never opened, so that no client knows it.
-const UNOPENED_VALIDITY: UidValidity = UidValidity(1);
+pub(super) const UNOPENED_VALIDITY: UidValidity = UidValidity(1);
 /// Only a folder in which files are renamed all the time needs more.
 const SCAN_TRIES: usize = 5;
 /// How files start that Dovecot's plugins have packed or encrypted.
@@ -49,8 +47,8 @@ type FileName = (usize, String);
 /// By base name.
 type Found = BTreeMap<String, (FileName, Stat)>;
 
-struct Folder {
-    top: Directory,
+pub(super) struct Folder {
+    pub top: Directory,
     parts: [Option<Directory>; 2],
 }
 
@@ -69,9 +67,8 @@ impl MaildirSource {
 impl Source for MaildirSource {
     async fn survey(&mut self) -> Result<Survey> {
         let (root, excluded) = (self.root.clone(), self.excluded.clone());
-        let mut survey = off_thread(move || survey(&Directory::root(&root)?, excluded)).await?;
-        survey.namespace = self.namespace.clone();
-        Ok(survey)
+        let namespace = self.namespace.clone();
+        off_thread(move || survey(&Directory::root(&root)?, &excluded, namespace)).await
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
@@ -93,103 +90,18 @@ impl Source for MaildirSource {
     }
 }
 
-fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
-    let (mut survey, mut seen) = (Survey::new(excluded), 0);
-    let mut unvisited = vec![(INBOX.to_owned(), String::new())];
-    while let Some((name, place)) = unvisited.pop() {
-        seen += 1;
-        if place.split('/').count() > MAX_LEVELS || seen + unvisited.len() > MAX_NAMES {
-            return Err(Error::file(&root.path)("it has too many folders or levels"));
-        }
-        let (folder, is_dotted) = (Folder::open(root, &place), place.starts_with('.'));
-        let is_excluded = survey.excludes(&name, &place);
-        let folder = match folder {
-            Err(_) if is_excluded => continue,
-            Err(error) if !place.is_empty() => {
-                leave_out(&mut survey, &name, error);
-                continue;
-            }
-            folder => folder?,
-        };
-        let names = if is_dotted {
-            vec![]
-        } else {
-            folder.top.names()?
-        };
-        for child in &names {
-            if matches!(&child[..], "cur" | "new" | "tmp")
-                || child.starts_with("..")
-                || !folder.top.may_be_directory(child)
-            {
-                continue;
-            }
-            let place = format!("{place}/{child}")
-                .trim_start_matches('/')
-                .to_owned();
-            let name = match place.strip_prefix('.') {
-                Some(dotted) => format::folder_name(dotted.split('.')),
-                None => format::folder_name(place.split('/')),
-            };
-            unvisited.push((name, place));
-        }
-        if is_excluded {
-            continue;
-        }
-        let validity = match folder.uid_list() {
-            Err(error) if !place.is_empty() => {
-                leave_out(&mut survey, &name, error);
-                continue;
-            }
-            list => list?.map(|it| it.validity),
-        };
-        if folder.parts.iter().any(Option::is_some) {
-            let name = survey.mend(name);
-            survey.folders.push(SourceFolder {
-                resumes_at: None,
-                uid_validity: validity.unwrap_or(UNOPENED_VALIDITY),
-                uses: Uses::NONE,
-                name,
-                source_name: place,
-            });
-        } else if names.is_empty() {
-            // It may be where a volume should be mounted.
-            let what = format!(
-                "{place:?}, which has neither cur nor new. If it is no folder, --exclude it"
-            );
-            survey.note_unreadable(&name, Omitted::Content.of(what));
-        }
-    }
-    if survey.folders.is_empty() {
-        return Err(Error::file(&root.path)("it is no Maildir"));
-    }
-    (survey.folders).sort_by_cached_key(|it| (it.name.clone(), it.source_name.clone()));
-    let subscriptions = Text::decode(&root.read(SUBSCRIPTIONS)?.unwrap_or_default());
-    let subscriptions = format::parse_subscriptions(
-        &subscriptions
-            .unchecked()
-            .replace(char::REPLACEMENT_CHARACTER, "_"),
-    );
-    survey.subscriptions = subscriptions.iter().map(|it| fitted_name(it)).collect();
-    (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
-    survey.tell_namesakes_apart();
-    Ok(survey)
-}
-
-fn leave_out(survey: &mut Survey, name: &str, why: Error) {
-    survey.note_unreadable(
-        name,
-        Omitted::Content.of(format!("folder {name:?}, as {why}")),
-    );
-}
-
 impl Folder {
-    fn open(root: &Directory, place: &str) -> Result<Self> {
+    pub fn open(root: &Directory, place: &str) -> Result<Self> {
         let top = root.descend(place)?;
         let parts = [top.child(PARTS[0])?, top.child(PARTS[1])?];
         Ok(Self { top, parts })
     }
 
-    fn uid_list(&self) -> Result<Option<UidList>> {
+    pub fn has_parts(&self) -> bool {
+        self.parts.iter().any(Option::is_some)
+    }
+
+    pub fn uid_list(&self) -> Result<Option<UidList>> {
         let parse = |text: String| UidList::parse(&text);
         let list = self.top.read_text(UID_LIST)?.map(parse).transpose();
         match list.map_err(Error::file(self.top.path.join(UID_LIST)))? {
@@ -201,7 +113,7 @@ impl Folder {
     }
 
     fn list(&self) -> Result<(Listing, BTreeMap<Uid, FileName>)> {
-        if self.parts.iter().all(Option::is_none) {
+        if !self.has_parts() {
             return Err(Error::file(&self.top.path)("it has neither cur nor new"));
         }
         self.list_with(Self::settled_files)
