@@ -6,6 +6,7 @@
 
 mod account;
 mod compare;
+mod cut_over;
 mod dry_run;
 mod error;
 mod fitting;

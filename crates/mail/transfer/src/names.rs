@@ -1,24 +1,30 @@
 //! What a pass copies beside folders and their mail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Change, ListedName, Uses};
 use candor_protocol::MailService;
 
 use crate::{Account, Error, Result, Survey};
 
-/// Subscriptions and special uses. A source that knows no uses at all leaves them as they are.
+type Names<'n> = BTreeMap<&'n str, &'n ListedName>;
+
+/// Subscriptions and special uses. After the cut-over those of the `settled` folders, and of names
+/// without a folder, are the user's and the operator's to change.
 pub(crate) async fn copy_names<S: MailService>(
     account: &Account<S>,
     survey: &Survey,
-    keeps_all: bool,
+    settled: Option<&BTreeSet<String>>,
 ) -> Result<()> {
     let names = account.names().await?;
-    let here = BTreeMap::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
+    let here = Names::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
+    let theirs = BTreeSet::from_iter(survey.folders.iter().map(|it| it.name.as_str()));
+    let may_change =
+        |name: &str| settled.is_none_or(|it| theirs.contains(name) && !it.contains(name));
     let mut changes = Vec::new();
-    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed && !keeps_all) {
+    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed) {
         if !survey.subscriptions.contains(name) && !survey.is_silent_on(name) {
-            changes.push((name, Change::Unsubscribe { name: name.clone() }));
+            changes.push((&name[..], Change::Unsubscribe { name: name.clone() }));
         }
     }
     for name in &survey.subscriptions {
@@ -26,27 +32,51 @@ pub(crate) async fn copy_names<S: MailService>(
             changes.push((name, Change::Subscribe { name: name.clone() }));
         }
     }
-    let knows_uses = survey.folders.iter().any(|it| it.uses != Uses::NONE);
-    for folder in survey.folders.iter().filter(|_| knows_uses) {
-        let (name, uses) = (folder.name.clone(), folder.uses);
-        // A listed use may rest on the folder's name alone, so equal ones are set too.
-        if uses != Uses::NONE || here.get(name.as_str()).is_some_and(|it| it.uses != uses) {
-            changes.push((&folder.name, Change::SetUses { name, uses }));
-        }
+    for (folder, uses) in wanted_uses(survey, &theirs, &here) {
+        let name = folder.to_owned();
+        changes.push((folder, Change::SetUses { name, uses }));
     }
-    // A default folder that the source lacks must not draw apps away from the one that they have used.
-    let theirs = (survey.folders.iter()).fold(Uses::NONE, |all, it| match knows_uses {
-        true => all.with(it.uses),
-        false => all.with(Uses::usual_for(&it.name)),
-    });
-    for own in names.iter().filter(|it| it.uses.has(theirs) && !keeps_all) {
-        let (name, uses) = (own.name.clone(), own.uses.without(theirs));
-        if !survey.is_silent_on(&name) && survey.folders.iter().all(|it| it.name != name) {
-            changes.push((&own.name, Change::SetUses { name, uses }));
-        }
-    }
-    for (name, change) in changes {
+    for (name, change) in changes.into_iter().filter(|it| may_change(it.0)) {
         (account.change(change).await).map_err(Error::in_folder(name))?;
     }
     Ok(())
+}
+
+/// A use is given before it is taken, so that a pass which breaks off drops none.
+fn wanted_uses<'n>(
+    survey: &'n Survey,
+    theirs: &BTreeSet<&str>,
+    here: &Names<'n>,
+) -> Vec<(&'n str, Uses)> {
+    let shown = |name: &str| here.get(name).map_or(Uses::NONE, |it| it.uses);
+    let is_own = |name: &&str| !theirs.contains(name) && !survey.is_silent_on(name);
+    let own = Vec::from_iter(here.keys().copied().filter(is_own));
+    let mut taken = (survey.folders.iter()).fold(Uses::NONE, |all, it| all.with(it.uses));
+    let mut wanted = Vec::new();
+    if taken != Uses::NONE {
+        for folder in &survey.folders {
+            let name = &folder.name[..];
+            // A listed use may rest on the folder's name alone, so equal ones are set too.
+            if folder.uses.with(shown(name)).with(Uses::usual_for(name)) != Uses::NONE {
+                wanted.push((name, folder.uses));
+            }
+        }
+    } else {
+        // The source knows no uses, so its apps have gone by the names.
+        let contested = own.iter().fold(Uses::NONE, |all, it| all.with(shown(it)));
+        taken = theirs.iter().fold(taken, |all, it| all.with(shown(it)));
+        let mut oldest_first = Vec::from_iter(&survey.folders);
+        oldest_first.sort_by_key(|it| it.uid_validity.0);
+        for name in oldest_first.into_iter().map(|it| &it.name[..]) {
+            let usual = Uses::usual_for(name);
+            if contested.without(taken).has(usual) && shown(name) == Uses::NONE {
+                wanted.push((name, usual));
+                taken = taken.with(usual);
+            }
+        }
+    }
+    // A default folder that the source lacks must not draw apps away from the one that they have used.
+    let rivals = own.into_iter().filter(|it| shown(it).has(taken));
+    wanted.extend(rivals.map(|it| (it, shown(it).without(taken))));
+    wanted
 }

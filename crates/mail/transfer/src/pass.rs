@@ -9,6 +9,7 @@ use candor_mail::{Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
+use crate::cut_over::{marks_deleted, only_add_flags};
 use crate::guesses::{Guesses, is_same_message};
 use crate::names::copy_names;
 use crate::namesakes::check_excluded_namesakes;
@@ -46,6 +47,8 @@ pub struct Outcome {
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
     pub kept: u64,
     pub kept_folders: u64,
+    /// Messages that have not taken the source's flags, for the same reason.
+    pub kept_flags: u64,
     /// For the same reason, it shows another prefix or separator than the source.
     pub(crate) keeps_namespace: bool,
     /// The folders that have another UIDVALIDITY than the source, with that.
@@ -116,6 +119,7 @@ impl MigrationPass<'_> {
             Some(namespace) => account.set_namespace(namespace).await?,
             None => {}
         }
+        let settled = plan.settled_names();
         // New folders are closed before any is filled. A missing one would look deleted to a client.
         // The highest is first, so that a fresh UIDVALIDITY is none of the others'.
         let mut closing = Vec::from_iter(&mut plan.folders);
@@ -128,7 +132,7 @@ impl MigrationPass<'_> {
         for here in &plan.deletions {
             (delete(steps, here).await).map_err(Error::in_folder(&here.folder.name))?;
         }
-        copy_names(account, &survey, plan.keeps_all).await?;
+        copy_names(account, &survey, settled.as_ref()).await?;
         for folder in &mut plan.folders {
             let name = folder.source.name.clone();
             let filled = self
@@ -187,6 +191,7 @@ impl MigrationPass<'_> {
         };
         if keeps_all {
             outcome.kept += std::mem::take(&mut delta.expunged).len() as u64;
+            outcome.kept_flags += only_add_flags(&mut delta.updates, &inventory);
         }
         let highest_modseq = listing.highest_modseq.unwrap_or(least_modseq);
         let is_level = last.phase == Phase::Whole
@@ -322,7 +327,10 @@ async fn examine<S: MailService>(
             same => same.map(|()| true)?,
         };
         is_diverged = !is_same || listing.uid_next < shown;
-        has_all = is_same && inventory.iter().all(|it| listing.find(it.uid).is_some());
+        let stays = |here: &Summary| {
+            (listing.find(here.uid)).is_some_and(|it| !marks_deleted(&here.flags, &it.flags))
+        };
+        has_all = is_same && inventory.iter().all(stays);
     }
     if keeps_all && !has_all {
         let why = "the account is cut over, and the source may lack mail that this folder has here. \

@@ -14,7 +14,7 @@
 //! A folder that the source's survey passes over stays as it is. After the cut-over, so does one that it lacks.
 //! If another of the source's folders could be mistaken for it, that is a clash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
 
@@ -38,6 +38,18 @@ pub(crate) struct Planned {
     pub is_diverged: bool,
     pub is_validity_shared: bool,
     pub is_vouched_for: bool,
+}
+
+impl Plan {
+    /// After the cut-over, the source's folders that apps may have seen here. Before it, `None`.
+    pub fn settled_names(&self) -> Option<BTreeSet<String>> {
+        let is_unseen = |here: &FolderOrigin| {
+            (here.transfer).is_some_and(|it| it.phase == Phase::Filling && it.uid_next.0 == 1)
+        };
+        let here = self.folders.iter().flat_map(|it| &it.here);
+        let seen = here.filter(|it| !is_unseen(it));
+        (self.keeps_all).then(|| seen.map(|it| it.folder.name.clone()).collect())
+    }
 }
 
 pub(crate) fn plan(
@@ -111,7 +123,7 @@ pub(crate) fn plan(
             && source.is_some_and(|it| it.uid_validity != source_validity(here));
         match verdict(here, source) {
             Verdict::Fits => return false,
-            Verdict::Discarded => {}
+            Verdict::Expendable => {}
             Verdict::Stale(_) if may_be_of_namesake && !pass.may_delete => clashes.push(format!(
                 "folder {name:?} is left out, and another would take its name \
                  (rename that at the source, or --replace with --allow-deletions lets it)"
@@ -179,8 +191,8 @@ pub(crate) fn source_validity(here: &FolderOrigin) -> UidValidity {
 
 enum Verdict {
     Fits,
-    /// An earlier pass was allowed to replace or delete it, and did not finish.
-    Discarded,
+    /// It has never had mail. Or an earlier pass was allowed to replace or delete it, and did not finish.
+    Expendable,
     Stale(String),
     Clash(&'static str),
 }
@@ -199,7 +211,10 @@ fn verdict(here: &FolderOrigin, source: Option<&SourceFolder>) -> Verdict {
         (Some(last), _) if last.has_own_mail => Verdict::Clash(
             "has received mail here since the last pass, which would clash with the source's UIDs",
         ),
-        (Some(last), _) if last.phase == Phase::Discarded => Verdict::Discarded,
+        (Some(last), _) if last.phase == Phase::Discarded => Verdict::Expendable,
+        (Some(last), Some(_)) if !is_same && !last.is_changed && folder.uid_next.0 == 1 => {
+            Verdict::Expendable
+        }
         (Some(_), Some(validity)) if !is_same => Verdict::Stale(format!(
             "has UIDVALIDITY {} at the source, but {} here",
             validity.0, folder.uid_validity.0

@@ -133,6 +133,12 @@ pub struct Options {
     // journal/bugs/pass-after-cut-over-emptied-the-account.md.
     #[arg(long = "final")]
     is_final: bool,
+    /// With --final: cut an INCOMPLETE account over too, without what is left out
+    // Protects an account that goes live as it is from later passes. Off, since those could no
+    // longer replace its scripts or flags. Give it if what is left out cannot be mended. Nothing
+    // was measured: journal/bugs/an-incomplete-final-pass-cut-over.md.
+    #[arg(long, requires = "is_final")]
+    accept_incomplete: bool,
     /// Print each account's report as a line of JSON
     #[arg(long)]
     json: bool,
@@ -196,9 +202,13 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
                 let migration = migration.clone();
                 running.spawn(async move {
                     let result = migration.migrate(&entry, account).await;
+                    let options = &migration.options;
+                    let has_cut_over =
+                        (result.as_ref()).is_ok_and(|it| options.cuts_over(&it.0, &it.1));
                     let report = Report::new(entry.address.to_string(), result);
                     Report {
-                        is_dry_run: migration.options.dry_run,
+                        is_dry_run: options.dry_run,
+                        has_cut_over: options.is_final.then_some(has_cut_over),
                         ..report
                     }
                 });
@@ -266,6 +276,15 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
 }
 
 impl Options {
+    fn cuts_over(&self, outcome: &Outcome, comparison: &Comparison) -> bool {
+        self.is_final
+            && match State::of(outcome, comparison) {
+                State::Identical | State::Renumbered => true,
+                State::Incomplete => self.accept_incomplete && comparison.differences.is_empty(),
+                State::Behind | State::Failed => false,
+            }
+    }
+
     fn entries(&self) -> anyhow::Result<Vec<Entry>> {
         if let Some(file) = &self.list {
             let text = Text::read(file, MAX_LIST_BYTES).and_then(Text::checked);
@@ -349,7 +368,7 @@ impl Migration {
         }
         let left_out = self.extras.bring(entry, &credentials, &account, is_dry_run);
         outcome.left_out.extend(left_out.await?);
-        if self.options.is_final && comparison.differences.is_empty() {
+        if self.options.cuts_over(&outcome, &comparison) {
             account.cut_over().await?;
         }
         Ok((outcome, comparison))

@@ -27,6 +27,20 @@ pub enum State {
     Failed,
 }
 
+impl State {
+    pub fn of(outcome: &Outcome, comparison: &Comparison) -> Self {
+        let has_kept = outcome.kept + outcome.kept_folders + outcome.kept_flags > 0;
+        let gravest = outcome.left_out.iter().map(|it| it.kind).max();
+        match (&comparison.differences[..], gravest) {
+            (all, _) if has_kept || all.iter().any(|it| !it.is_newer) => Self::Failed,
+            (_, Some(Omitted::Content)) => Self::Incomplete,
+            ([_, ..], _) => Self::Behind,
+            ([], Some(Omitted::Identity)) => Self::Renumbered,
+            ([], Some(Omitted::Unwanted) | None) => Self::Identical,
+        }
+    }
+}
+
 #[derive(Default, Serialize)]
 pub struct Report {
     pub address: String,
@@ -34,6 +48,9 @@ pub struct Report {
     /// Then the state is what a pass can be expected to give.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_dry_run: bool,
+    /// Of a final pass: whether it has cut the account over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_cut_over: Option<bool>,
     pub copied: u64,
     pub copied_bytes: u64,
     pub updated: u64,
@@ -66,17 +83,18 @@ impl Report {
                  source lacks were kept. Take it off the list, or --allow-deletions hides them"
             )
         });
-        let gravest = outcome.left_out.iter().map(|it| it.kind).max();
+        let kept_flags = (outcome.kept_flags > 0).then(|| {
+            format!(
+                "the account is cut over, so {} lost no flag and did not get \\Deleted. \
+                 Take it off the list, or --allow-deletions copies the source's flags",
+                count(outcome.kept_flags, "message")
+            )
+        });
         Self {
             address,
-            state: match (&comparison.differences[..], gravest) {
-                (all, _) if kept.is_some() || all.iter().any(|it| !it.is_newer) => State::Failed,
-                (_, Some(Omitted::Content)) => State::Incomplete,
-                ([_, ..], _) => State::Behind,
-                ([], Some(Omitted::Identity)) => State::Renumbered,
-                ([], Some(Omitted::Unwanted) | None) => State::Identical,
-            },
+            state: State::of(&outcome, &comparison),
             is_dry_run: false,
+            has_cut_over: None,
             copied: outcome.copied,
             copied_bytes: outcome.copied_bytes,
             updated: outcome.updated,
@@ -86,7 +104,7 @@ impl Report {
             folders: comparison.folders,
             messages: comparison.messages,
             left_out: outcome.left_out.into_iter().map(|it| it.what).collect(),
-            problems: (kept.into_iter())
+            problems: (kept.into_iter().chain(kept_flags))
                 .chain(comparison.differences.iter().map(ToString::to_string))
                 .collect(),
         }
@@ -131,9 +149,28 @@ impl std::fmt::Display for Report {
                 "\n  hidden for {HIDDEN_DAYS} days: {hidden}; see `candor user unhide`"
             )?;
         }
-        (self.problems.iter()).try_for_each(|it| write!(out, "\n  {it}"))?;
-        (self.left_out.iter()).try_for_each(|it| write!(out, "\n  left out: {it}"))
+        for problem in &self.problems {
+            write!(out, "\n  {}", one_line(problem))?;
+        }
+        for what in &self.left_out {
+            write!(out, "\n  left out: {}", one_line(what))?;
+        }
+        if self.has_cut_over == Some(false) && self.state == State::Incomplete {
+            out.write_str(
+                "\n  this pass did not cut it over. Mend that and run again, or add --accept-incomplete",
+            )?;
+        }
+        Ok(())
     }
+}
+
+/// A user chooses the names of the files in a Maildir, and must not write lines of a report with them.
+fn one_line(text: &str) -> String {
+    let spell = |it: char| match it.is_control() || matches!(it, '\u{2028}' | '\u{2029}') {
+        true => it.escape_default().to_string(),
+        false => it.to_string(),
+    };
+    text.chars().map(spell).collect()
 }
 
 /// It shows only on a terminal.
