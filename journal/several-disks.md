@@ -7,6 +7,8 @@ A node had one data folder, one disk queue and one pacer. A server with four dis
 
 ## What was chosen
 
+A working copy has since come to take its files along: [one-inventory.md](one-inventory.md).
+
 A `Volume` for each disk, and a manifest in the data folder that names each disk's folder id and each copy's disk. The coordinator knows nothing of disks.
 To a database, a copy that changes disks is a replaced disk with a new folder id, which the model and the simulator already cover. So no rule of failover changed.
 The steps around that (`host/src/volume/departure.rs`) are tested only with real processes.

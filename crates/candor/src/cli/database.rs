@@ -140,6 +140,12 @@ fn render(report: &ForceReport) -> String {
     if !loss.missing.is_empty() {
         lines.push(format!("  Missing: {}", name_nodes(&loss.missing)));
     }
+    lines.extend(report.old_copies.iter().map(|(node, path)| {
+        format!(
+            "  {path} on node {node} may have later mail. Once it can be read after the forcing, it \
+             is set aside for `candor database put-back`."
+        )
+    }));
     lines.push(format!(
         "  The best log ends at {}, in epoch {}.",
         loss.kept, loss.kept_epoch

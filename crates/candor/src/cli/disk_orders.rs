@@ -30,6 +30,8 @@ pub enum Command {
     },
     /// Move a disk's copies to the node's other disks, while mail flows
     Retire(Order),
+    /// Say that a retired disk is gone for good, so that nothing waits for the old copies on it
+    Forget(Order),
 }
 
 #[derive(clap::Args)]
@@ -55,6 +57,7 @@ impl Command {
             } => order.give(client, "add").await,
             Self::Add { order, .. } => order.give(client, "replace").await,
             Self::Retire(order) => order.give(client, "retire").await,
+            Self::Forget(order) => order.give(client, "forget").await,
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Database {
     pub copies: [NodeId; COPIES],
     /// For each copy: its active finds it caught up and whole.
     pub is_healthy: [bool; COPIES],
+    /// For each copy: it has been broken for longer than a rebuild waits, whatever its node's health.
+    pub is_beyond_repair: [bool; COPIES],
     pub preferred: NodeId,
     /// Set also while it waits for a passive, since it can still fill a new copy.
     pub active: Option<NodeId>,

@@ -147,7 +147,8 @@ impl<'a> Planner<'a> {
         let copies = [a?, b?, c?];
         let preferred = self.tally.index_of(database.preferred).unwrap_or(copies[0]);
         let placed = Placed { copies, preferred };
-        let reason = |(index, is_healthy): (usize, bool)| {
+        let reason = |rank: usize| {
+            let (index, is_healthy) = (copies[rank], database.is_healthy[rank]);
             let node = self.tally.node(index);
             let is_overdue = node.has_been_unwell_for(self.policy.rebuild_after);
             let reason = match node.health {
@@ -156,14 +157,14 @@ impl<'a> Planner<'a> {
                     Reason::NodeDown
                 }
                 Health::BadDisk(_) if is_overdue => Reason::BadDisk,
+                _ if database.is_beyond_repair[rank] => Reason::BadDisk,
                 _ if node.is_draining => Reason::Drain,
                 _ if self.tally.shares_rack(&placed, index, index) => Reason::SharedRack,
                 _ => return None,
             };
             Some((reason, is_healthy, index == preferred, index))
         };
-        let reasons = copies.into_iter().zip(database.is_healthy);
-        let (reason, _, _, index) = reasons.filter_map(reason).min()?;
+        let (reason, _, _, index) = (0..copies.len()).filter_map(reason).min()?;
         Some((reason, index))
     }
 

@@ -17,9 +17,10 @@ pub(super) async fn order(
         "add" => DiskOrder::Add,
         "replace" => DiskOrder::Replace,
         "retire" => DiskOrder::Retire,
+        "forget" => DiskOrder::Forget,
         _ => {
             return Err(ApiError::BadRequest(
-                "a disk takes add, replace or retire".into(),
+                "a disk takes add, replace, retire or forget".into(),
             ));
         }
     };

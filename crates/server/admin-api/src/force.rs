@@ -37,6 +37,9 @@ pub struct ForceReport {
     /// Why it waits, or did.
     pub reason: String,
     pub loss: Loss,
+    /// Folders of earlier copies, which the forcing does not use, and which may hold what it gives up.
+    #[serde(default)]
+    pub old_copies: Vec<(NodeId, String)>,
     /// Set once the database is online.
     pub activated: Option<Activated>,
 }
@@ -104,8 +107,19 @@ async fn assess(host: &Host, database: DatabaseId) -> Result<ForceReport, ApiErr
         database,
         reason,
         loss: loss.clone(),
+        old_copies: old_copies(&survey, host.hosts(database), database),
         activated: None,
     })
+}
+
+fn old_copies(survey: &Survey, nodes: Vec<NodeId>, database: DatabaseId) -> Vec<(NodeId, String)> {
+    let mut found = Vec::new();
+    for node in nodes {
+        let disks = survey.report(node).into_iter().flat_map(|it| &it.disks);
+        let holders = disks.filter(|it| it.old_copies.contains(&database));
+        found.extend(holders.map(|it| (node, format!("{}/db{database}", it.path))));
+    }
+    found
 }
 
 async fn activate(

@@ -128,6 +128,7 @@ impl Admin {
                     draining: draining.contains(&id),
                     old_copies: survey.old_copies(host, id),
                     silent_old_copies: survey.silent_old_copies(host, id),
+                    set_aside: survey.set_aside_without_copy(host, id),
                     ..survey.node(id, suspects.remove(&id))
                 })
                 .collect(),

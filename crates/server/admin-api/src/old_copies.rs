@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_host::{CopyReport, Host};
+use candor_host::{CopyReport, DiskState, Host};
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -48,9 +48,23 @@ impl Readings {
     pub(super) async fn need_of(&self, host: &Host, node: NodeId) -> Option<String> {
         let deadline = Instant::now() + READ_THROUGH_TIMEOUT;
         while let Some(report) = host.report(node).await {
-            let database = *report.copies.keys().next()?;
+            if let Some((database, path)) = report.set_aside.first() {
+                return Some(format!(
+                    "{path} on node {node} may hold mail that database {database} gave up; run \
+                     `candor database put-back {database}`, and then move that folder elsewhere"
+                ));
+            }
+            let (failing, sound): (Vec<_>, Vec<_>) = (report.disks.iter())
+                .partition(|it| it.fault.is_some() || it.state == DiskState::Retired);
+            let on_old_disks = sound.iter().flat_map(|it| &it.old_copies);
+            let kept = Vec::from_iter(report.copies.keys().chain(on_old_disks).copied());
+            let Some(database) = kept.first() else {
+                // What a failed disk has cannot be asked for, just as if the node were silent.
+                failing.iter().find(|it| !it.old_copies.is_empty())?;
+                break;
+            };
             let lacking = lacking_pages(host).await;
-            if let Some(database) = lacking.iter().find(|it| report.copies.contains_key(it)) {
+            if let Some(database) = lacking.iter().find(|it| kept.contains(it)) {
                 return Some(format!(
                     "database {database} lacks pages, and node {node} keeps an old copy of it"
                 ));

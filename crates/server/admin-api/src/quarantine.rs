@@ -25,6 +25,7 @@ const ASK_AGAIN_DELAY: Duration = Duration::from_millis(500);
 pub const AWAITS_SOURCES: &str = "the active has yet to hear from every copy, and from the archive \
     if there is one, that they lack the page. A read error does not count, nor an archive that was \
     emptied or is not mounted: if that is gone for good, run `candor archive begin --anew`. \
+    Nor does a disk with old copies that is away: see `candor disk list` and `candor disk forget`. \
     See `candor status` and `candor incidents`, and try again";
 
 /// The lists may be cut short. The counts never are. A database that has no active is left out.

@@ -89,6 +89,7 @@ fn is_notable_node(node: &NodeStatus) -> bool {
         || node.draining
         || node.suspected.is_some()
         || node.no_vote.is_some()
+        || !node.set_aside.is_empty()
         || is_filling(node.disk)
         || has_bad_disk
 }

@@ -22,6 +22,7 @@ use crate::disk::Backlog;
 use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
 use crate::push::{Interests, Recipient, Word};
+use crate::volume::Volume;
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
 
@@ -55,6 +56,8 @@ struct State {
 
 struct Open {
     database: Database,
+    /// The disk on which it was opened. Its requests must reach no other.
+    volume: Arc<Volume>,
     askers: FxHashMap<u64, Asker>,
     next_ticket: u64,
     is_ticking: bool,
@@ -110,7 +113,7 @@ impl HostedCopy {
         })
     }
 
-    pub fn open(self: &Arc<Self>, host: &Host, mut database: Database) {
+    pub fn open(self: &Arc<Self>, host: &Host, mut database: Database, volume: Arc<Volume>) {
         let mut state = self.state.lock();
         for &node in &state.peers_up {
             database.handle(host.now(), Input::PeerUp(node));
@@ -121,6 +124,7 @@ impl HostedCopy {
         state.generation += 1;
         state.open = Ok(Open {
             database,
+            volume,
             askers: FxHashMap::default(),
             next_ticket: 0,
             is_ticking: false,
@@ -254,7 +258,7 @@ impl HostedCopy {
                         continue;
                     }
                     Output::Action(action) => {
-                        self.start(host, generation, action);
+                        self.start(host, &open.volume, generation, action);
                         continue;
                     }
                     Output::Changed(account) => {
@@ -322,7 +326,7 @@ impl HostedCopy {
             host.0.redirect_waits.notify_one();
         }
         if open.database.replica().is_far_behind() {
-            host.0.volumes.of(self.id).queue.hurry(Backlog::Lag);
+            open.volume.queue.hurry(Backlog::Lag);
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
@@ -340,12 +344,11 @@ impl HostedCopy {
         }
     }
 
-    fn start(self: &Arc<Self>, host: &Host, generation: u64, action: Action) {
+    fn start(self: &Arc<Self>, host: &Host, volume: &Volume, generation: u64, action: Action) {
         let handles = || (self.clone(), host.clone());
         match action {
             Action::Io(id, request) => {
                 let (copy, to) = handles();
-                let volume = host.0.volumes.of(self.id);
                 volume.queue.submit(request, move |result| {
                     copy.post(to, Work::Result(generation, Input::Io(id, result)));
                 });
@@ -371,7 +374,7 @@ impl HostedCopy {
             Action::AskForConfirmed(epoch) => {
                 host.gather_confirmed(self.clone(), generation, epoch)
             }
-            Action::SampleSpace => host.0.volumes.of(self.id).space_is_due.notify_one(),
+            Action::SampleSpace => volume.space_is_due.notify_one(),
             Action::Incident(incident) => {
                 host.0.recorder.incident(incident);
                 host.report_storm();

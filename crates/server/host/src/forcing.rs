@@ -19,7 +19,6 @@ use crate::wire::{Question, Response};
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
-const LIST_SET_ASIDE_EVERY: Duration = Duration::from_secs(2);
 
 impl Host {
     /// Has `node` save what its copy holds from beyond the kept log. Returns where, unless the
@@ -109,14 +108,4 @@ async fn on_disk<T: Send + 'static>(
     work: impl FnOnce(&SetAside, &dyn Disk) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(move || work(&volume.set_aside, &*volume.disk())).await?
-}
-
-/// The alarm lasts across restarts, until an operator takes the entries away.
-pub(crate) async fn watch_set_aside(volume: Arc<Volume>) {
-    loop {
-        // After an error the last list stands.
-        _ = on_disk(volume.clone(), |folder, _| folder.refresh()).await;
-        volume.set_aside.close_old_copies();
-        candor_cluster::sleep_aligned(LIST_SET_ASIDE_EVERY).await;
-    }
 }

@@ -10,8 +10,9 @@ use candor_replica::{DataFolderId, EpochHistory, Input, Placement, Replica, TICK
 use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
-use crate::Host;
 use crate::copy::{HostedCopy, Need, Work};
+use crate::volume::{OpenedIn, Volume};
+use crate::{Host, incidents};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(8);
@@ -36,7 +37,7 @@ async fn keep_opening(
     }
     loop {
         let opening = first_opening.take();
-        let folder = identify_folder(&host, &copy).await;
+        let data_folder = identify_folder(&host, &copy).await;
         let mut saved = match host.placement_to_run(copy.id).await {
             Ok(Some(saved)) => saved,
             Ok(None) => {
@@ -57,7 +58,7 @@ async fn keep_opening(
         };
         host.0.copies.set_running(&copy, true);
         let folder = match host
-            .unless_sent_off(copy.id, host.folder_for(copy.id, folder))
+            .unless_sent_off(copy.id, host.folder_for(copy.id, data_folder))
             .await
         {
             None => continue,
@@ -69,10 +70,16 @@ async fn keep_opening(
                 continue;
             }
         };
-        let volume = host.0.volumes.of(copy.id);
+        let (volume, opened_in) = (
+            host.0.volumes.of(copy.id),
+            OpenedIn {
+                data_folder,
+                folder,
+            },
+        );
         host.0.recorder.note_disk(copy.id, &volume.path);
         let Some(opened) = host
-            .unless_sent_off(copy.id, open(&host, &copy, &mut openings))
+            .unless_sent_off(copy.id, open(&host, &copy, &volume, &mut openings))
             .await
         else {
             continue;
@@ -98,10 +105,10 @@ async fn keep_opening(
                     .with_return_space(host.0.return_space)
                     .with_growth(host.0.slots.has_grown.clone())
                     .with_cluster_level(host.0.level.value.clone());
-                copy.open(&host, database);
+                copy.open(&host, database, volume.clone());
                 // They may have changed while it had no way to hear of that.
                 copy.drive(&host, [Work::Input(Input::Voters(host.voters()))]);
-                serve(&host, &copy, &mut saved, folder).await;
+                serve(&host, &copy, &volume, &mut saved, opened_in).await;
                 retry = FIRST_RETRY;
             }
             Err(error) => {
@@ -137,26 +144,36 @@ async fn pause(host: &Host, copy: &Arc<HostedCopy>, length: Duration) {
 }
 
 /// Ends when the copy has failed or been dismissed, and is closed.
-async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement, folder: DataFolderId) {
-    let running = async {
+async fn serve(
+    host: &Host,
+    copy: &Arc<HostedCopy>,
+    volume: &Volume,
+    saved: &mut Placement,
+    opened_in: OpenedIn,
+) {
+    let running = async || {
         tokio::select! {
             failure = run(host, copy) => failure,
-            () = host.await_loss_of_disk(copy.id, folder) => {
+            () = host.await_loss_of_disk(copy.id, opened_in) => {
                 copy.drive(host, [Work::Input(Input::Dismiss)]);
                 run(host, copy).await
             }
         }
     };
-    let (failure, dismissal) = tokio::select! {
-        failure = running => (failure, None),
-        () = host.await_departure(copy.id) => return host.leave_disk(copy).await,
-        record = host.await_dismissal(copy, saved) => {
-            let log = copy.inspect(|database| {
-                let store = database.replica().store();
-                (store.end(), EpochHistory::of(store))
-            });
-            copy.drive(host, [Work::Input(Input::Dismiss)]);
-            (run(host, copy).await, Some((record, log.ok())))
+    let mut dismissal = None;
+    let failure = loop {
+        tokio::select! {
+            failure = running() => break failure,
+            () = volume.await_replacement() => return copy.close("its disk was replaced".into()),
+            () = host.await_departure(copy.id) => if host.leave_disk(copy).await { return },
+            record = host.await_dismissal(copy, saved), if dismissal.is_none() => {
+                let log = copy.inspect(|database| {
+                    let store = database.replica().store();
+                    (store.end(), EpochHistory::of(store))
+                });
+                copy.drive(host, [Work::Input(Input::Dismiss)]);
+                dismissal = Some((record, log.ok()));
+            }
         }
     };
     copy.close(failure.to_string());
@@ -170,8 +187,8 @@ async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement, folde
 /// The copy stays closed for as long as the folder is not this node's to use.
 async fn identify_folder(host: &Host, copy: &HostedCopy) -> DataFolderId {
     loop {
-        let identify = host.0.identify_folder.clone();
-        match tokio::task::spawn_blocking(move || identify()).await {
+        let host = host.clone();
+        match tokio::task::spawn_blocking(move || host.identify_data_folder()).await {
             Ok(Ok(folder)) => return folder,
             Ok(Err(problem)) => {
                 tracing::error!("database {}: cannot open this copy: {problem}", copy.id);
@@ -199,13 +216,17 @@ pub(crate) fn store_config(host: &Host, database: DatabaseId) -> Config {
 async fn open(
     host: &Host,
     copy: &HostedCopy,
+    volume: &Arc<Volume>,
     openings: &mut OpeningRetries,
 ) -> Result<Store, StoreError> {
     let config = store_config(host, copy.id);
-    let (cache, disk) = (host.0.cache.clone(), host.0.volumes.of(copy.id).disk());
+    let (cache, disk) = (host.0.cache.clone(), volume.disk());
+    let (node, volume) = (host.clone(), volume.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {
+        incidents::recall_spell(&node, &volume);
         disk.release(config.database);
+        volume.set_aside.choose_log(config)?;
         if Sabotage::ThinCopies.is_on() {
             candor_store::thin::create(config, &*disk)?;
         }

@@ -15,14 +15,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{HostedCopy, Work};
 use crate::placements::Placements;
-use crate::wire::{Frame, Question, Response};
+use crate::volume::{Contents, Verdict};
+use crate::wire::{Frame, Response};
 use crate::{CopyReport, Host, lifecycle};
 
 /// Long enough for a failover.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_AGAIN_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Host {
     /// The database's three copies, by the coordinator's record as last seen.
@@ -120,7 +120,7 @@ impl Host {
         Err(MoveRefusal::NotRecorded)
     }
 
-    async fn read_assignment(&self, database: DatabaseId) -> Option<Assignment> {
+    pub(crate) async fn read_assignment(&self, database: DatabaseId) -> Option<Assignment> {
         let reply = self.ask_coordinator(database, CoordinatorRequest::Read);
         reply.await.map(|reply| reply.assignment)
     }
@@ -260,23 +260,21 @@ impl Host {
         log: Option<(LogPoint, EpochHistory)>,
     ) {
         let database = copy.id;
-        let asking = self.ask(record.active, Question::History(database));
-        let Ok(Response::History(kept)) = timeout(HISTORY_TIMEOUT, asking).await else {
-            return;
-        };
-        let is_kept = match log {
-            Some((end, own)) => record.has_history_of(end) && kept.includes(&own),
-            None if self.is_blank(database).await => true,
+        let contents = match log {
+            Some((end, history)) => Contents::Log(end, history),
+            None if self.is_blank(database).await => Contents::Nothing,
             None => return,
         };
-        if !is_kept {
-            return self.set_aside(copy, &StoreError::Moved).await;
-        }
+        let proof = match self.judge(database, record, contents).await {
+            Some(Verdict::Spare(proof)) => proof,
+            Some(Verdict::SetAside) => return self.set_aside(copy, &StoreError::Moved).await,
+            None => return,
+        };
         let (placement, host) = (record.placement(), self.clone());
         let removal = self.on_placements(move |files| {
             // A full disk may have room for this only afterwards.
             let saving = files.save(database, &placement);
-            host.0.volumes.remove_copy(database)?;
+            host.0.volumes.remove_copy(proof)?;
             saving.or_else(|_| files.save(database, &placement))
         });
         match removal.await {

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use candor_disk::{DatabaseId, ReadPath};
 use candor_mail::{Database, QuarantineReport};
 use candor_replica::{CopyStatus, SpaceReport};
+use candor_store::StoreError;
 use serde::{Deserialize, Serialize};
 
+use crate::copy::HostedCopy;
 use crate::{DiskReport, Host};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,8 +47,25 @@ impl Host {
             .collect()
     }
 
+    /// A copy stops in the same way whether it leaves the node or only its disk.
+    fn report_of(&self, copy: &HostedCopy) -> CopyReport {
+        match copy.report() {
+            CopyReport::Closed(why)
+                if why == StoreError::Moved.to_string()
+                    && self.hosts(copy.id).contains(&self.me()) =>
+            {
+                CopyReport::Closed("it is letting go of its disk".into())
+            }
+            report => report,
+        }
+    }
+
     pub(crate) fn own_report(&self) -> NodeReport {
-        let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
+        let copies = self
+            .0
+            .copies
+            .iter()
+            .map(|(&id, copy)| (id, self.report_of(copy)));
         let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
             let report = copy.inspect(Database::quarantine).ok()?;
             (report.page_count > 0).then_some((id, report))

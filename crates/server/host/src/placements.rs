@@ -20,6 +20,8 @@ use candor_store::ReadErrorTimer;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
+use crate::volume::SpareProof;
+
 const MAX_FILE_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Placements {
@@ -132,12 +134,17 @@ impl CopyFolders {
         }
     }
 
+    pub fn of_copy(&self, database: DatabaseId) -> PathBuf {
+        self.disk.join(name(database))
+    }
+
     pub fn has_copy(&self, database: DatabaseId) -> io::Result<bool> {
         self.disk.join(name(database)).try_exists()
     }
 
     /// The copy must be closed. A crash leaves it whole or absent.
-    pub fn remove_copy(&self, database: DatabaseId) -> io::Result<()> {
+    pub fn remove_copy(&self, proof: SpareProof) -> io::Result<()> {
+        let database = proof.database();
         self.finish_removal(database)?;
         if self.has_copy(database)? {
             fs::rename(self.disk.join(name(database)), self.removed(database))?;

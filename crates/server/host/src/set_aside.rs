@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `db<N>-<time>-diverged` | A whole copy whose log the database does not share |
 //! | `db<N>-<time>-forced` | A copy's log, maps and root before a forced activation, and its pages from beyond the kept log |
+//! | `db<N>-<time>-log` | A file that had taken one of the log's two names, and may have records that the other lacks |
 //!
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
 //! one. Every call here blocks.
 
 mod asking;
 mod reading;
+mod rival_logs;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -22,6 +24,7 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 
 pub(crate) use asking::{SetAsideAnswer, SetAsideQuestion};
+pub(crate) use reading::read_contents;
 
 const FOLDER: &str = "set-aside";
 const DIVERGED: &str = "diverged";
@@ -34,6 +37,8 @@ pub(crate) struct SetAside {
     entries: Mutex<Vec<(DatabaseId, String)>>,
     /// Held while an entry is made.
     adding: Mutex<()>,
+    /// So that an older list never replaces a newer one.
+    listing: Mutex<()>,
     opened: Mutex<reading::Opened>,
     snapshot: Mutex<reading::LastSnapshot>,
 }
@@ -44,6 +49,7 @@ impl SetAside {
             data_folder: data_folder.to_owned(),
             entries: Mutex::default(),
             adding: Mutex::default(),
+            listing: Mutex::default(),
             opened: Mutex::default(),
             snapshot: Mutex::default(),
         }
@@ -54,7 +60,26 @@ impl SetAside {
         self.entries.lock().clone()
     }
 
-    pub fn refresh(&self) -> io::Result<()> {
+    /// For a disk that cannot be looked at just now.
+    pub fn assume(&self, entries: Vec<(DatabaseId, String)>) {
+        *self.entries.lock() = entries;
+    }
+
+    /// Keeps the last list unless the disk `is_still_there` afterwards, which it returns.
+    pub fn refresh_if(&self, is_still_there: impl Fn() -> bool) -> io::Result<bool> {
+        let _listing = self.listing.lock();
+        let (entries, is_there) = (self.list()?, is_still_there());
+        if is_there {
+            self.assume(entries);
+        }
+        Ok(is_there)
+    }
+
+    fn refresh(&self) -> io::Result<()> {
+        self.refresh_if(|| true).map(drop)
+    }
+
+    fn list(&self) -> io::Result<Vec<(DatabaseId, String)>> {
         let mut entries = Vec::new();
         match fs::read_dir(self.folder()) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -70,8 +95,7 @@ impl SetAside {
             _ = fs::set_permissions(self.folder(), Permissions::from_mode(0o700));
         }
         entries.sort();
-        *self.entries.lock() = entries;
-        Ok(())
+        Ok(entries)
     }
 
     /// Moves the files of a closed copy, so that it opens as a new one.

@@ -49,7 +49,7 @@ fn folder_of(path: &Path) -> &Path {
 }
 
 /// Names a file or folder on this kernel, for as long as something holds it open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Inode {
     device: u64,
     number: u64,

@@ -2,6 +2,7 @@
 
 pub mod files;
 mod output;
+pub mod small_file;
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fmt::Display;

@@ -1,5 +1,6 @@
 //! Gives the host the files of each disk: claimed, checked, and looked after.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
 use candor_host::{DiskNumber, Host, IdentifyDisk};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use crate::deleted_files::DeletedFiles;
 use crate::mounts::Mounts;
@@ -25,9 +27,17 @@ pub struct Disks {
     data_folder: Arc<Mounts>,
     in_data_folder: Arc<FileDisk>,
     files: Arc<Mutex<Vec<DeletedFiles>>>,
+    attached: Mutex<BTreeMap<DiskNumber, Attached>>,
     pub injectors: Injectors,
     /// Set once it has started.
     pub host: watch::Sender<Option<Host>>,
+}
+
+/// What a disk other than the data folder hands on to the one that replaces it, or must give up.
+struct Attached {
+    mounts: Arc<Mounts>,
+    disk: Arc<FileDisk>,
+    tasks: [JoinHandle<()>; 2],
 }
 
 impl Disks {
@@ -47,6 +57,7 @@ impl Disks {
             data_folder,
             in_data_folder: Arc::new(disk),
             files,
+            attached: Mutex::default(),
             injectors: Injectors::default(),
             host: watch::Sender::new(None),
         };
@@ -70,46 +81,78 @@ impl Disks {
         if path == self.config.data_dir {
             let mounts = self.data_folder.clone();
             let identify = move |_| mounts.identify().map_err(|it| it.to_string());
-            return (
-                self.look_after(number, self.in_data_folder.clone()),
-                Box::new(identify),
-            );
+            let (disk, _) = self.look_after(number, self.in_data_folder.clone());
+            return (disk, Box::new(identify));
         }
-        let disk = Arc::new(FileDisk::in_existing(path));
-        let mounts = Arc::new(Mounts::of_disk(&self.config, path));
-        let scrubbed = mounts.clone();
-        self.once_started(|host| scrubbed.keep_scrubbing(host));
-        let (disks, path, files) = (self.clone(), path.to_owned(), disk.clone());
-        // Each folder is checked once, before this process has opened any of its files.
-        let checked = Mutex::new(None);
-        let identify = move |expected| {
-            let mut checked = checked.lock();
-            let id = mounts
-                .identify_disk(expected)
-                .map_err(|it| it.to_string())?;
-            if *checked != Some(id) {
-                disks.check(&path, &files).map_err(|it| it.to_string())?;
-                *checked = Some(id);
+        let mut attached = self.attached.lock();
+        let mounts = match attached.remove(&number) {
+            Some(old) => {
+                old.disk.detach();
+                old.tasks.iter().for_each(JoinHandle::abort);
+                (self.files.lock()).retain(|it| !Arc::ptr_eq(&it.disk, &old.disk));
+                old.mounts
             }
-            Ok(id)
+            None => Arc::new(Mounts::of_disk(&self.config, path)),
         };
-        (self.look_after(number, disk), Box::new(identify))
+        let disk = Arc::new(FileDisk::in_existing(path));
+        let identify = self.identifier(mounts.clone(), path, disk.clone());
+        let (outer, looking) = self.look_after(number, disk.clone());
+        let scrubbed = mounts.clone();
+        let tasks = [
+            looking,
+            self.once_started(|host| scrubbed.keep_scrubbing(host)),
+        ];
+        attached.insert(
+            number,
+            Attached {
+                mounts,
+                disk,
+                tasks,
+            },
+        );
+        (outer, identify)
     }
 
-    fn look_after(&self, number: DiskNumber, disk: Arc<FileDisk>) -> Arc<dyn Disk> {
+    fn identifier(
+        self: &Arc<Self>,
+        mounts: Arc<Mounts>,
+        path: &Path,
+        disk: Arc<FileDisk>,
+    ) -> IdentifyDisk {
+        let (disks, path) = (self.clone(), path.to_owned());
+        // Each folder is checked once, before this process has opened any of its files. Each has
+        // its own lock, so that one which hangs does not hold up its successor.
+        let checked = Mutex::<BTreeMap<u64, Arc<Mutex<bool>>>>::default();
+        Box::new(move |expected| {
+            let id = (mounts.identify_disk(expected)).map_err(|it| it.to_string())?;
+            let folder = checked.lock().entry(id.0).or_default().clone();
+            let mut is_checked = folder.lock();
+            if !*is_checked {
+                disks.check(&path, &disk).map_err(|it| it.to_string())?;
+                *is_checked = true;
+            }
+            Ok(id)
+        })
+    }
+
+    fn look_after(
+        &self,
+        number: DiskNumber,
+        disk: Arc<FileDisk>,
+    ) -> (Arc<dyn Disk>, JoinHandle<()>) {
         let files = DeletedFiles {
             disk: disk.clone(),
             databases: DeletedFiles::databases_of(self.layout.clone()),
         };
         self.files.lock().push(files.clone());
-        self.once_started(|host| files.keep_looking(host));
+        let looking = self.once_started(|host| files.keep_looking(host));
         match self.config.faulty_disks {
-            true => self.add_injector(number, disk),
-            false => disk,
+            true => (self.add_injector(number, disk), looking),
+            false => (disk, looking),
         }
     }
 
-    fn once_started<F>(&self, task: impl FnOnce(Host) -> F + Send + 'static)
+    fn once_started<F>(&self, task: impl FnOnce(Host) -> F + Send + 'static) -> JoinHandle<()>
     where
         F: Future<Output = ()> + Send,
     {
@@ -123,7 +166,7 @@ impl Disks {
             if let Some(host) = host {
                 task(host).await;
             }
-        });
+        })
     }
 
     fn add_injector(&self, number: DiskNumber, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {

@@ -25,6 +25,7 @@ mod tls;
 
 use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,7 +77,26 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     for files in disks {
         files.put_back();
     }
-    outcome
+    match outcome {
+        Err(error) if error.is::<OtherDisks>() => Err(error.context(start_again())),
+        outcome => outcome,
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a data folder with other disks has been mounted, so the node must start again")]
+struct OtherDisks;
+
+/// The process keeps its id, so this needs no supervisor. It returns only if it fails.
+fn start_again() -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    match std::env::current_exe() {
+        Ok(program) => std::process::Command::new(program)
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .exec(),
+        Err(error) => error,
+    }
 }
 
 async fn serve(
@@ -212,6 +232,10 @@ async fn serve(
     );
     tokio::select! {
         reason = host.fatal() => bail!(reason),
+        () = host.await_other_disks() => {
+            tracing::warn!("{OtherDisks}");
+            bail!(OtherDisks)
+        }
         refusal = refusal => bail!(refusal),
         removal = overseer.follow_members(folder.path.clone(), &roster) => bail!(removal),
         mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),

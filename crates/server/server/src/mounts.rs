@@ -1,7 +1,7 @@
 //! Which data folder lies at a running node's path (I11).
 //!
-//! A disk that is mounted late, or unmounted, changes that. Each copy notices at its next checkpoint,
-//! and opens again in the other folder. It must answer under that folder's id from then on: a
+//! A disk that is mounted late, or unmounted, changes that. Each copy then opens again in
+//! the other folder. It must answer under that folder's id from then on: a
 //! failover would otherwise look for its commits in the wrong one.
 
 use std::io::ErrorKind;
@@ -19,12 +19,16 @@ use parking_lot::Mutex;
 
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
+type Turn = Arc<Mutex<()>>;
+
 pub struct Mounts {
     path: PathBuf,
     node: NodeId,
     layout: Layout,
-    /// Every folder that this process has claimed at the path.
+    /// Every folder that this process has claimed at the path. It is never locked while a disk is touched.
     claimed: Mutex<Vec<(Inode, DataFolder)>>,
+    /// Held while that folder is claimed. So one that hangs does not hold up the next at the path.
+    turns: Mutex<Vec<(Inode, Turn)>>,
 }
 
 impl Mounts {
@@ -34,6 +38,7 @@ impl Mounts {
             node: config.node,
             layout: config.cluster.layout(),
             claimed: Mutex::new(vec![(hold(lock), first)]),
+            turns: Mutex::default(),
         }
     }
 
@@ -44,6 +49,7 @@ impl Mounts {
             node: config.node,
             layout: config.cluster.layout(),
             claimed: Mutex::default(),
+            turns: Mutex::default(),
         }
     }
 
@@ -91,29 +97,43 @@ impl Mounts {
         }
     }
 
+    fn turn_for(&self, inode: Inode) -> Turn {
+        let mut turns = self.turns.lock();
+        if let Some((_, turn)) = turns.iter().find(|it| it.0 == inode) {
+            return turn.clone();
+        }
+        let turn = Turn::default();
+        turns.push((inode, turn.clone()));
+        turn
+    }
+
     /// Claims the folder, as a start would, if it is not one that this process knows.
     pub fn identify(&self) -> Result<DataFolderId, FolderError> {
-        let mut claimed = self.claimed.lock();
-        let inode = match std::fs::metadata(&self.path) {
-            Ok(metadata) => Some(Inode::of(&metadata)),
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            Err(cause) => {
-                let folder = self.path.clone();
-                return Err(FolderError::Unusable { folder, cause });
-            }
-        };
-        if let Some((_, folder)) = claimed.iter_mut().find(|(known, _)| Some(*known) == inode) {
+        let look = || std::fs::metadata(&self.path).map(|it| Inode::of(&it));
+        let inode = look().or_else(|error| match error.kind() {
+            ErrorKind::NotFound => std::fs::create_dir_all(&self.path).and_then(|()| look()),
+            _ => Err(error),
+        });
+        let folder = self.path.clone();
+        let inode = inode.map_err(|cause| FolderError::Unusable { folder, cause })?;
+        let turn = self.turn_for(inode);
+        let _turn = turn.lock();
+        let index = (self.claimed.lock().iter()).position(|it| it.0 == inode);
+        if let Some(index) = index {
+            let mut folder = self.claimed.lock()[index].1.clone();
             // After the next start, commits made under an id that is on no disk would seem to be elsewhere.
             if folder.is_unread
                 && let Some(id) = DataFolder::read_id(&self.path, self.node, &self.layout)?
             {
                 (folder.id, folder.is_unread) = (id, false);
+                self.claimed.lock()[index].1 = folder.clone();
             }
             DataFolder::restore_owner(&self.path, self.node, &self.layout, folder.id);
             return Ok(folder.id);
         }
         let (folder, lock) =
             DataFolder::claim(&self.path, self.node, &self.layout, Build::this().level)?;
+        let mut claimed = self.claimed.lock();
         if !claimed.is_empty() {
             tracing::warn!(
                 "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \

@@ -14,12 +14,17 @@ use crate::{BLOCK_BYTES, Buffer};
 const PIECE_BYTES: usize = 1 << 20;
 /// No pattern that is meant for log files matches it.
 const SECOND_NAME: &str = "ring";
+const DISPLACED_NAME: &str = "other-ring";
+/// A file of one of these names that is not the log may have records that the log lacks.
+pub const OTHER_LOG_NAMES: [&str; 2] = [DISPLACED_NAME, SECOND_NAME];
 
-/// Without it the log still works, so a failure is passed over.
+/// Without it the log still works, so a failure is passed over. Another file that has the name
+/// is kept: that may be the real log, which only its records can tell.
 pub(crate) fn give_second_name(log: &Handle, path: &Path) {
     let second = path.with_file_name(SECOND_NAME);
     if log.is_at(&second).is_ok_and(|is_at| !is_at) && log.is_at(path).unwrap_or(false) {
-        _ = fs::remove_file(&second);
+        let displacing = fs::hard_link(&second, path.with_file_name(DISPLACED_NAME));
+        _ = displacing.and_then(|()| fs::remove_file(&second));
         _ = fs::hard_link(path, second);
     }
 }

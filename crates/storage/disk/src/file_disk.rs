@@ -3,7 +3,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ pub struct FileDisk {
     /// A copy that opens again and a process that ends may both want to.
     putting_back: Mutex<()>,
     truncations_told: AtomicU64,
+    is_detached: AtomicBool,
 }
 
 impl FileDisk {
@@ -49,12 +50,22 @@ impl FileDisk {
         Ok(Self::new(folder, outer_folders))
     }
 
-    /// For a folder that will be there before any write. It does not touch the disk.
+    /// For a folder that will be there before any write. It touches neither the disk, nor ever the
+    /// folder above, which may be on another.
     pub fn in_existing(folder: &Path) -> Self {
-        Self::new(
-            folder.to_owned(),
-            Vec::from_iter(folder.parent().map(Path::to_owned)),
-        )
+        Self::new(folder.to_owned(), Vec::new())
+    }
+
+    /// From now on it opens and removes no file, since another disk has taken its path.
+    pub fn detach(&self) {
+        self.is_detached.store(true, Ordering::SeqCst);
+    }
+
+    fn expect_attached(&self) -> io::Result<()> {
+        match self.is_detached.load(Ordering::SeqCst) {
+            true => Err(io::Error::other("the disk has been replaced")),
+            false => Ok(()),
+        }
     }
 
     fn new(folder: PathBuf, outer_folders: Vec<PathBuf>) -> Self {
@@ -65,6 +76,7 @@ impl FileDisk {
             read_path: Mutex::default(),
             putting_back: Mutex::default(),
             truncations_told: AtomicU64::default(),
+            is_detached: AtomicBool::default(),
         }
     }
 
@@ -171,6 +183,7 @@ impl FileDisk {
         if let Some(open) = self.files.get(file) {
             return Ok(open);
         }
+        self.expect_attached()?;
         let path = self.path(file);
         if create && let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
@@ -333,7 +346,7 @@ impl Disk for FileDisk {
     }
 
     fn remove(&self, file: FileId) -> Result<(), DiskError> {
-        match fs::remove_file(self.path(file)) {
+        match (self.expect_attached()).and_then(|()| fs::remove_file(self.path(file))) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 Err(DiskError::new(file, Operation::Remove, error))
             }

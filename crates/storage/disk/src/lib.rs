@@ -23,6 +23,7 @@ use std::sync::Arc;
 pub use block::SharedBlock;
 pub use buffer::{BLOCK_BYTES, Buffer};
 pub use counting::{CountingDisk, IoCounts};
+pub use deleted::OTHER_LOG_NAMES;
 pub use error::{Cause, DiskError, Operation};
 pub use faulty::{
     CutWrite, Damage, Fault, FaultCount, FaultOptions, FaultRates, FaultyDisk, Filter, Ledger,

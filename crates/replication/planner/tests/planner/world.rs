@@ -36,6 +36,7 @@ impl World {
             world.fleet.databases.push(Database {
                 copies,
                 is_healthy: [true; 3],
+                is_beyond_repair: [false; 3],
                 preferred: copies[0],
                 active: Some(copies[0]),
                 moving: None,

@@ -60,9 +60,22 @@ impl Lies {
         is_held(self.found) && self.saved.is_none_or(is_held)
     }
 
+    pub fn expect_saving(&mut self) {
+        self.saved.get_or_insert_default();
+    }
+
     pub fn note_saved(&mut self, spell: Option<LyingSpell>, as_of: Duration) {
-        if self.saved.replace(DatedSpell(spell, as_of)).is_none() {
-            self.found = DatedSpell(spell, as_of);
+        self.saved = Some(DatedSpell(spell, as_of));
+    }
+
+    /// Lies may have been found before the saved spell could be read. The longer spell stands.
+    pub fn recall(&mut self, spell: LyingSpell, now: Duration) {
+        if self
+            .spell(now)
+            .is_none_or(|it| it.episodes < spell.episodes)
+        {
+            self.found = DatedSpell(Some(spell), now);
+            self.saved = Some(self.found);
         }
     }
 
@@ -95,7 +108,7 @@ mod tests {
         assert!(!lies.is_named(now));
         let (saved, mut restarted) = (lies.spell(now), Lies::default());
         lies.note_saved(saved, now);
-        restarted.note_saved(saved, Duration::ZERO);
+        restarted.recall(saved.unwrap(), Duration::ZERO);
         assert!(lies.is_named(now) && restarted.is_named(Duration::ZERO));
     }
 

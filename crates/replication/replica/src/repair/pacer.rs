@@ -167,11 +167,6 @@ impl Pacer {
         state.own_gauges.as_ref().unwrap_or(&state.health).clone()
     }
 
-    /// For a disk that has been replaced.
-    pub fn forget_lies(&self) {
-        self.0.lock().lies = Lies::default();
-    }
-
     pub fn space(&self) -> SpaceGauge {
         self.0.lock().space.clone()
     }
@@ -339,7 +334,17 @@ impl Pacer {
         self.0.lock().lies.spell(now)
     }
 
-    /// What the node has saved. The first call is at its start, and restores that spell.
+    /// From now on the disk is named only for a spell that the node has saved.
+    pub fn expect_lies_to_be_saved(&self) {
+        self.0.lock().lies.expect_saving();
+    }
+
+    /// A spell that an earlier process has saved.
+    pub fn recall_lies(&self, spell: LyingSpell, now: Duration) {
+        self.0.lock().lies.recall(spell, now);
+    }
+
+    /// What the node has saved.
     pub fn note_saved_lies(&self, spell: Option<LyingSpell>, as_of: Duration) {
         self.0.lock().lies.note_saved(spell, as_of);
     }

@@ -97,7 +97,10 @@ impl Duty {
         let is_misplaced = |id| {
             let hosts = host.hosts(id);
             let racks = hosts.iter().take(COPIES).map(|&it| overseer.rack_of(it));
-            hosts.iter().any(is_unwanted) || BTreeSet::from_iter(racks).len() < COPIES
+            hosts
+                .iter()
+                .any(|it| is_unwanted(it) || overseer.is_beyond_repair(*it, id))
+                || BTreeSet::from_iter(racks).len() < COPIES
         };
         orders.rebalancing
             || orders.evening_actives

@@ -1,5 +1,6 @@
 //! Runs `candor_planner` on the living cluster: `docs/operating/fleet.md`. Mail never waits for any of it.
 
+mod broken_copies;
 mod duty;
 mod members;
 mod observe;
@@ -34,6 +35,7 @@ struct Shared {
     saved_membership: watch::Sender<Membership>,
     outages: Mutex<BTreeMap<NodeId, outages::Outages>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
+    broken_copies: Mutex<broken_copies::BrokenCopies>,
     stalls: Mutex<stalls::Stalls>,
 }
 
@@ -61,6 +63,7 @@ impl Overseer {
             saved_membership: Default::default(),
             outages: Mutex::default(),
             bad_disk_since: Mutex::default(),
+            broken_copies: Mutex::default(),
             stalls: Mutex::default(),
         }));
         tokio::spawn(duty::run(overseer.clone()));

@@ -78,6 +78,7 @@ impl Overseer {
             let report = survey.report(id);
             if let Some(report) = report {
                 note(&self.0.bad_disk_since, id, has_bad_disk(report));
+                self.note_broken_copies(id, report);
             }
             let unused = RackId(racks.len() as u32);
             Node {
@@ -135,11 +136,14 @@ impl Overseer {
                 Some(_) => copies.any(|it| it.node == node && it.state == CopyState::Healthy),
             }
         };
+        let is_beyond_repair =
+            |node| survey.report(node).is_some() && self.is_beyond_repair(node, id);
         let copies = [0, 1, 2].map(|rank| record.copies[rank]);
         let pages = leader.map_or(0, |(_, it)| u64::from(it.scrubbed.1));
         let database = Database {
             copies,
             is_healthy: copies.map(is_healthy),
+            is_beyond_repair: copies.map(is_beyond_repair),
             preferred: record.preferred(),
             active: leader.map(|(node, _)| node),
             moving: (record.moving.or(record.closing)).map(|it| (it.leaving, it.joining)),
@@ -158,7 +162,7 @@ fn note(since: &Mutex<BTreeMap<NodeId, Instant>>, node: NodeId, holds: bool) {
 
 /// One copy that fails is no proof against the disk.
 fn has_bad_disk(report: &NodeReport) -> bool {
-    // A node that still has a sound disk moves the copies there by itself.
+    // A node that still has a sound disk keeps the copies that work. See `broken_copies`.
     if report.disks.iter().any(|it| it.takes_copies()) {
         return false;
     } else if report

@@ -81,11 +81,7 @@ fn of_copies(database: &DatabaseStatus, up: &BTreeSet<NodeId>) -> Vec<Problem> {
             add(ProblemKind::Diverged, text);
         }
         for path in &copy.set_aside {
-            let text = format!(
-                "ALARM: database {id}, on node {node}: {path} may hold mail that the database gave up. \
-                 See `candor incidents` and `candor database put-back`, then move it elsewhere."
-            );
-            add(ProblemKind::SetAside, text);
+            add(ProblemKind::SetAside, describe_set_aside(id, node, path));
         }
         // A node that is down and a database without an active each have one row of their own.
         let is_own_trouble = up.contains(&node) && database.active.is_some();
@@ -96,6 +92,13 @@ fn of_copies(database: &DatabaseStatus, up: &BTreeSet<NodeId>) -> Vec<Problem> {
         }
     }
     problems
+}
+
+pub(super) fn describe_set_aside(id: DatabaseId, node: NodeId, path: &str) -> String {
+    format!(
+        "ALARM: database {id}, on node {node}: {path} may hold mail that the database gave up. \
+         See `candor incidents` and `candor database put-back`, then move it elsewhere."
+    )
 }
 
 fn describe_state(copy: &CopySummary) -> Option<String> {

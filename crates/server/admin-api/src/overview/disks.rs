@@ -232,5 +232,9 @@ pub fn describe_disk(node: NodeId, disk: &DiskReport) -> String {
             .iter()
             .map(|it| format!(". It waits for {it}")),
     );
+    if disk.state == DiskState::Retired && !disk.old_copies.is_empty() {
+        let old = count(disk.old_copies.len() as u64, "database");
+        line += &format!(". It may have old copies of {old}, which could not be checked");
+    }
     line + "."
 }

@@ -7,6 +7,7 @@ use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Severity::{Attention, Note};
+use super::databases::describe_set_aside;
 use super::disks::{self, DiskRow, HeldCopy, PageCounts};
 use super::{Problem, ProblemKind};
 use crate::status::{ClusterStatus, NodeStatus};
@@ -85,6 +86,10 @@ fn of_node(node: &NodeStatus, copies: &[HeldCopy]) -> Vec<Problem> {
     if let Some(why) = &node.no_vote {
         let text = format!("Node {id} has no vote in failovers: {why}.");
         problems.push(Problem::new(Attention, ProblemKind::NoVote, text));
+    }
+    for (database, path) in &node.set_aside {
+        let text = describe_set_aside(*database, id, path);
+        problems.push(Problem::new(Attention, ProblemKind::SetAside, text).of([*database]));
     }
     let old = tell_of_old_copies(id, &node.old_copies, !node.up && copies.is_empty());
     problems.extend(

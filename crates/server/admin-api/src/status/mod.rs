@@ -56,6 +56,9 @@ pub struct NodeStatus {
     /// The databases of which it may have an old copy that cannot be asked for a page.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent_old_copies: Vec<DatabaseId>,
+    /// The paths of what it has set aside of databases that no longer have a copy there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub set_aside: Vec<(DatabaseId, String)>,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.

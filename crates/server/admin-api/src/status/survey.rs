@@ -72,6 +72,7 @@ impl Survey {
             draining: false,
             old_copies: Vec::new(),
             silent_old_copies: Vec::new(),
+            set_aside: Vec::new(),
             read_path,
             disk,
             no_vote: self.reports.get(&id).and_then(|it| it.no_vote.clone()),
@@ -93,6 +94,15 @@ impl Survey {
             .into_iter()
             .flat_map(|it| it.copies.keys());
         copies.copied().filter(has_left).collect()
+    }
+
+    /// The node's entries that are not shown with a copy.
+    pub fn set_aside_without_copy(&self, host: &Host, node: NodeId) -> Vec<(DatabaseId, String)> {
+        let mut entries = (self.report(node)).map_or_else(Vec::new, |it| it.set_aside.clone());
+        entries.retain(|(id, _)| {
+            id.0 >= host.layout().database_count() || !host.copies(*id).contains(&node)
+        });
+        entries
     }
 
     pub fn silent_old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {

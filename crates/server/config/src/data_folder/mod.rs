@@ -8,15 +8,16 @@ mod stamp;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use candor_cluster::{Layout, Membership};
 use candor_mail::LOWEST_WRITTEN_LEVEL;
-use candor_process::files::FolderLock;
+use candor_process::files::{FolderLock, Inode};
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
 
@@ -276,8 +277,16 @@ impl DataFolder {
 }
 
 fn add_to_stamp(path: &Path, layout: Option<String>, level: u64) -> io::Result<()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock();
+    // One for each folder, so that a disk that hangs holds up no other.
+    static TURNS: Mutex<BTreeMap<Inode, Arc<Mutex<()>>>> = Mutex::new(BTreeMap::new());
+    let inode = Inode::of(&std::fs::metadata(path)?);
+    let turn = (TURNS
+        .lock()
+        .expect("a panic ends the process")
+        .entry(inode)
+        .or_default())
+    .clone();
+    let _turn = turn.lock();
     let found = read_checked(&path.join(LAYOUT_FILE))?;
     let stamp = found.as_deref().map_or_else(Stamp::default, Stamp::parse);
     let text = Stamp::text(layout.or(stamp.layout).as_deref(), level.max(stamp.level));

@@ -3,6 +3,7 @@
 //! Plain reads and writes go in batches through io_uring. Threads do the rest, and do everything
 //! where there is no ring, no direct I/O, or a fault injector in between.
 
+mod changes;
 mod haste;
 mod pool;
 mod results;
@@ -19,6 +20,8 @@ use candor_store::PAGE_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+pub(crate) use changes::Changes;
+use changes::{Change, ChangeTracker};
 pub(crate) use haste::Backlog;
 use haste::{Haste, USUAL_BYTES};
 use pool::Pool;
@@ -32,6 +35,7 @@ type Then = Box<dyn FnOnce(Result<Outcome, DiskError>) + Send>;
 
 pub(crate) struct DiskQueue {
     pub disk: Arc<dyn Disk>,
+    pub changes: ChangeTracker,
     pool: Arc<Pool>,
     ring: Option<Arc<RingThread>>,
     results: Arc<Results>,
@@ -48,6 +52,7 @@ impl DiskQueue {
             .inspect_err(|error| tracing::info!("no io_uring, so threads do all I/O: {error}"));
         let queue = Arc::new(Self {
             disk,
+            changes: ChangeTracker::default(),
             pool,
             ring: ring.ok(),
             results: Results::start()?,
@@ -66,8 +71,12 @@ impl DiskQueue {
         request: Request,
         then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
     ) {
-        let (results, then): (_, Then) = (self.results.clone(), Box::new(then));
-        let then = Box::new(move |result| results.add(then, result));
+        let (queue, change, then): (_, _, Then) =
+            (self.clone(), Change::of(&request), Box::new(then));
+        let then = Box::new(move |result| {
+            change.into_iter().for_each(|it| queue.changes.note(it));
+            queue.results.add(then, result);
+        });
         let kind = request.file().kind;
         let is_bulk = kind == FileKind::Pages || kind.is_segment();
         if !(is_bulk && matches!(request, Request::Write { .. })) {

@@ -5,11 +5,14 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use candor_process::files::replace_private;
-use candor_replica::{LyingSpell, Pacer};
+use candor_process::small_file;
+use candor_replica::LyingSpell;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -26,17 +29,27 @@ enum Saved {
     First(LyingSpell),
 }
 
-/// Call it before any copy opens. A file that makes no sense is taken for none.
-pub(crate) fn keep_spell(host: &Host, volume: &Volume) {
-    let path = volume.path.join(FILE);
-    let saved = fs::read(&path).ok();
-    let saved = saved.and_then(|it| serde_json::from_slice(&it).ok());
-    let spell = saved.map(|Saved::First(spell)| spell);
-    volume.pacer.note_saved_lies(spell, host.now().monotonic);
-    tokio::spawn(keep_saving(host.clone(), volume.pacer.clone(), path));
+/// It blocks. Call it before a copy opens, and now and then in case the file could not be read.
+/// A file that makes no sense is taken for none.
+pub(crate) fn recall_spell(host: &Host, volume: &Volume) {
+    if !volume.has_recalled_lies.load(Ordering::Acquire)
+        && let Ok(saved) = small_file::read(&volume.path.join(FILE))
+    {
+        if let Some(Saved::First(spell)) = saved.and_then(|it| serde_json::from_slice(&it).ok()) {
+            volume.pacer.recall_lies(spell, host.now().monotonic);
+        }
+        volume.has_recalled_lies.store(true, Ordering::Release);
+    }
 }
 
-async fn keep_saving(host: Host, pacer: Pacer, path: PathBuf) {
+/// Call it before any copy opens. It does not touch the disk until it is awaited.
+pub(crate) fn keep_spell(host: Host, volume: Arc<Volume>) -> impl Future<Output = ()> {
+    volume.pacer.expect_lies_to_be_saved();
+    keep_saving(host, volume)
+}
+
+async fn keep_saving(host: Host, volume: Arc<Volume>) {
+    let (pacer, path) = (&volume.pacer, volume.path.join(FILE));
     let (mut saved_episodes, mut saved_at) = (None, Instant::now());
     loop {
         let now = host.now().monotonic;
@@ -45,7 +58,13 @@ async fn keep_saving(host: Host, pacer: Pacer, path: PathBuf) {
         if episodes != saved_episodes || (spell.is_some() && saved_at.elapsed() >= SAVE_AGAIN_AFTER)
         {
             let path = path.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || save(&path, spell)).await {
+            // An unread file may name the disk, so only a spell that does so too replaces it.
+            let is_known = volume.has_recalled_lies.load(Ordering::Acquire);
+            if (is_known || pacer.disk_keeps_lying(now))
+                && !volume.is_missing()
+                && let Ok(Err(error)) =
+                    tokio::task::spawn_blocking(move || save(&path, spell)).await
+            {
                 tracing::warn!(%error, "cannot save that this disk has lied");
             }
             // Even after an error: a disk must not keep its good name by refusing the file.

@@ -22,7 +22,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use files::{Bounds, RecordFiles};
-pub(crate) use lies::keep_spell;
+pub(crate) use lies::{keep_spell, recall_spell};
 use record::{DiskPaths, Origin};
 pub use record::{IncidentRecord, RefusedSource};
 

@@ -26,7 +26,7 @@ const MAX_PAGES_AN_ANSWER: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SetAsideQuestion {
-    /// For repair, from all of the database's entries.
+    /// For repair, from all of the database's entries and old copies.
     Find(Box<WantedPages>),
     /// The pages of the entry with that path, as its own map has them.
     Read(String, Vec<PageId>),
@@ -140,8 +140,7 @@ impl Host {
         asker: Asker,
     ) {
         // By the last listing, so that a hung disk elsewhere in the fleet holds up no repair.
-        let mut holders = self.0.volumes.all();
-        holders.retain(|it| it.set_aside.entries().iter().any(|it| it.0 == database));
+        let holders = self.0.volumes.holders(database);
         let has_entry = !holders.is_empty();
         if matches!(
             (&asker, &question),
@@ -153,17 +152,8 @@ impl Host {
         let (host, config) = (self.clone(), store_config(self, database));
         self.0.runtime.spawn_blocking(move || {
             let own = host.0.volumes.of(database);
-            holders.retain(|it| it.number != own.number);
             let answer = match question {
-                SetAsideQuestion::Find(wanted) => {
-                    let mut found = own.set_aside.find_pages(config, &wanted);
-                    for volume in holders {
-                        let more = volume.set_aside.find_pages(config, &wanted);
-                        found.images.extend(more.images);
-                        found.has_read_error |= more.has_read_error;
-                    }
-                    found.into()
-                }
+                SetAsideQuestion::Find(wanted) => host.0.volumes.find_pages(config, &wanted).into(),
                 SetAsideQuestion::Read(path, pages) => {
                     let send = |it: Option<VerifiedPage>| Some(Bytes::copy_from_slice(it?.image()));
                     let holder = holders

@@ -10,18 +10,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, SegmentName};
-use candor_replica::SetAsidePages;
+use candor_replica::EpochHistory;
 use candor_store::{
-    Config, Epoch, PageId, SetAsideCopy, SetAsideSnapshot, VerifiedPage, WantedPages,
+    Config, Epoch, OpenMode, PageCache, PageId, SetAsideCopy, SetAsideSnapshot, Store,
+    VerifiedPage, WantedPages,
 };
 
 use super::SetAside;
+use crate::volume::Contents;
 
 /// Opening a copy reads its whole map, so one opening serves many searches.
 const KEEP_OPEN: Duration = Duration::from_secs(60);
 
+type Images = Vec<(PageId, Buffer)>;
+
 /// By path.
-pub(super) type Opened = BTreeMap<String, (Instant, SetAsideCopy)>;
+pub(super) type Opened = BTreeMap<PathBuf, (Instant, SetAsideCopy)>;
 
 /// The entry whose mail was read last, and when.
 pub(super) type LastSnapshot = Option<(String, Instant, SetAsideSnapshot)>;
@@ -29,33 +33,39 @@ pub(super) type LastSnapshot = Option<(String, Instant, SetAsideSnapshot)>;
 impl SetAside {
     /// The database's entries. Those of a forcing have no old pages, but their log may.
     pub fn copies(&self, database: DatabaseId) -> io::Result<Vec<String>> {
-        self.refresh()?;
-        let entries = self.entries().into_iter();
+        let entries = self.list()?.into_iter();
         let copies = entries.filter(|(id, _)| *id == database);
         Ok(copies.map(|it| it.1).collect())
     }
 
-    pub fn find_pages(&self, config: Config, wanted: &WantedPages) -> SetAsidePages {
-        let copies = self.copies(config.database);
-        let mut found = SetAsidePages {
-            images: Vec::new(),
-            has_read_error: copies.is_err(),
+    /// Searches each of the database's entries. Returns whether all could be read.
+    pub fn find_pages(&self, config: Config, wanted: &WantedPages, images: &mut Images) -> bool {
+        let Ok(copies) = self.copies(config.database) else {
+            return false;
         };
-        for path in copies.unwrap_or_default() {
-            let disk = Entry(Path::new(&path), AtomicBool::new(false));
-            let mut opened = self.opened.lock();
-            let open = || (Instant::now(), SetAsideCopy::open(config).finish(&disk));
-            let (_, copy) = opened.entry(path.clone()).or_insert_with(open);
-            (found.images).extend(copy.find(wanted).finish(&disk));
-            if disk.1.into_inner() {
-                tracing::warn!(
-                    "{path} gives read errors. No page is given up while it may be there"
-                );
-                opened.remove(&path);
-                found.has_read_error = true;
-            }
+        let is_unread = |path: &&String| !self.search(Path::new(path), config, wanted, images);
+        copies.iter().filter(is_unread).count() == 0
+    }
+
+    /// Searches any folder of this disk that has a copy's files. Returns whether it could be read.
+    pub fn search(
+        &self,
+        folder: &Path,
+        config: Config,
+        wanted: &WantedPages,
+        images: &mut Images,
+    ) -> bool {
+        let (disk, mut opened) = (Entry::new(folder), self.opened.lock());
+        let open = || (Instant::now(), SetAsideCopy::open(config).finish(&disk));
+        let (_, copy) = opened.entry(folder.to_owned()).or_insert_with(open);
+        images.extend(copy.find(wanted).finish(&disk));
+        let has_failed = disk.has_failed.into_inner();
+        if has_failed {
+            let path = folder.display();
+            tracing::warn!("{path} gives read errors. No page is given up while it may be there");
+            opened.remove(folder);
         }
-        found
+        !has_failed
     }
 
     /// Returns the entry's timeline, and its pages as they were at the end of its log.
@@ -71,10 +81,7 @@ impl SetAside {
         if !entries.iter().any(|it| it == path) {
             return Err(format!("{path} is not there"));
         }
-        let (disk, mut last) = (
-            Entry(Path::new(path), AtomicBool::new(false)),
-            self.snapshot.lock(),
-        );
+        let (disk, mut last) = (Entry::new(Path::new(path)), self.snapshot.lock());
         let snapshot = match last.take().filter(|it| it.0 == path) {
             Some((.., snapshot)) => snapshot,
             None => (SetAsideSnapshot::open(config).finish(&disk))
@@ -82,7 +89,7 @@ impl SetAside {
         };
         let (timeline, read) = (snapshot.timeline(), snapshot.read(pages).finish(&disk));
         // A log that gave read errors may have been cut short, and with it the mail.
-        if disk.1.into_inner() {
+        if disk.has_failed.into_inner() {
             return Err(format!("{path} gives read errors"));
         }
         *last = Some((path.to_owned(), Instant::now(), snapshot));
@@ -103,13 +110,65 @@ impl SetAside {
     }
 }
 
-/// One entry's files, and whether any read of them has failed.
-struct Entry<'a>(&'a Path, AtomicBool);
+/// Reads the whole map of the copy's files in `folder`, and their log since.
+pub(crate) fn read_contents(folder: &Path, config: Config) -> io::Result<Contents> {
+    read_contents_with(folder, FileKind::Log.name(), config)
+}
 
-impl Entry<'_> {
+/// The same, with the file called `log_name` as their log.
+pub(super) fn read_contents_with(
+    folder: &Path,
+    log_name: &str,
+    config: Config,
+) -> io::Result<Contents> {
+    let (disk, database) = (
+        Entry {
+            log_name,
+            ..Entry::new(folder)
+        },
+        config.database,
+    );
+    let is_empty = |kind| disk.length(FileId { database, kind }) == Ok(0);
+    let is_blank = [FileKind::Log, FileKind::Pages].into_iter().all(is_empty)
+        && disk.segments(database).is_ok_and(|it| it.is_empty());
+    let contents = match Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk) {
+        _ if is_blank => Contents::Nothing,
+        Ok(store) => Contents::Log(store.end(), EpochHistory::of(&store)),
+        Err(_) => Contents::Unknown,
+    };
+    match disk.has_failed.into_inner() {
+        true => Err(io::Error::other(format!(
+            "{} gives read errors",
+            folder.display()
+        ))),
+        false => Ok(contents),
+    }
+}
+
+/// One entry's files.
+struct Entry<'a> {
+    folder: &'a Path,
+    log_name: &'a str,
+    /// Whether any read of them has failed.
+    has_failed: AtomicBool,
+}
+
+impl<'a> Entry<'a> {
+    fn new(folder: &'a Path) -> Self {
+        Self {
+            folder,
+            log_name: FileKind::Log.name(),
+            has_failed: AtomicBool::new(false),
+        }
+    }
+
     fn path(&self, file: FileId) -> PathBuf {
+        if file.kind == FileKind::Log {
+            return self.folder.join(self.log_name);
+        }
         let path = PathBuf::from(file.to_string());
-        self.0.join(path.file_name().expect("a file has a name"))
+        self.folder
+            .join(path.file_name().expect("a file has a name"))
     }
 
     /// A file that is absent is empty.
@@ -118,7 +177,7 @@ impl Entry<'_> {
             if error.kind() == ErrorKind::NotFound {
                 return Ok(T::default());
             }
-            self.1.store(true, Ordering::Relaxed);
+            self.has_failed.store(true, Ordering::Relaxed);
             Err(DiskError::new(file, Operation::Read, error))
         })
     }
@@ -149,7 +208,7 @@ impl Disk for Entry<'_> {
     }
 
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
-        let names = fs::read_dir(self.0).and_then(|listing| {
+        let names = fs::read_dir(self.folder).and_then(|listing| {
             let mut names = Vec::new();
             for entry in listing {
                 names.extend(entry?.file_name().to_str().and_then(SegmentName::parse));

@@ -1,36 +1,18 @@
 //! Which disk gets a copy: the sound one with the fewest for its size.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::DataFolderId;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
+use super::departure::Obstacle;
 use super::manifest::{Duty, Home, Manifest};
+use super::presence::{LOOK_TIMEOUT, Presence};
 use super::{DiskNumber, DiskRefusal, Volume, blocking};
-use crate::{Host, forcing, incidents, space};
-
-const LOOK_FOR_DISK_EVERY: Duration = Duration::from_secs(1);
-const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
-const NO_ANSWER: &str = "it does not answer";
+use crate::{CopyReport, Host};
 
 impl Host {
-    /// Call it once for each disk, before a copy opens there.
-    pub(crate) fn watch_volume(&self, volume: &Arc<Volume>) {
-        if !self.0.volumes.is_single() {
-            self.0.volumes.each_pacer(|it| it.gauge_apart());
-        }
-        incidents::keep_spell(self, volume);
-        tokio::spawn(space::watch(self.clone(), volume.clone()));
-        tokio::spawn(forcing::watch_set_aside(volume.clone()));
-        // Whatever is mounted at the data folder is used, so that one is never missing.
-        match volume.path == self.0.volumes.data_folder {
-            true => _ = volume.presence.send_replace(Some(Ok(()))),
-            false => drop(tokio::spawn(watch_presence(self.clone(), volume.clone()))),
-        }
-    }
-
     /// The disks that may be given copies.
     pub(super) fn sound_volumes(&self) -> Vec<Arc<Volume>> {
         let mut all = self.0.volumes.all();
@@ -54,7 +36,7 @@ impl Host {
             let deadline = Instant::now() + LOOK_TIMEOUT;
             for volume in volumes.all() {
                 let mut presence = volume.presence.subscribe();
-                drop(timeout_at(deadline, presence.wait_for(Option::is_some)).await);
+                drop(timeout_at(deadline, presence.wait_for(|it| *it != Presence::Unseen)).await);
             }
         }
         let host = self.clone();
@@ -72,22 +54,65 @@ impl Host {
         .await
     }
 
-    /// Ends once the disk on which the copy was opened as `folder` is no longer at its path. Its open
-    /// files may still work, but the next start would not find them.
-    pub(crate) async fn await_loss_of_disk(&self, database: DatabaseId, folder: DataFolderId) {
-        let volumes = &self.0.volumes;
-        let volume = volumes.of(database);
-        let mut presence = volume.presence.subscribe();
-        loop {
-            (presence.changed().await).expect("the volume has the sender");
-            let is_missing = matches!(&*presence.borrow(), Some(Err(why)) if why != NO_ANSWER);
-            let id = volumes.manifest.read().disks[&volume.number].folder;
-            let is_replaced = (id.zip(volumes.home(database)))
-                .is_some_and(|(id, home)| id.0 ^ home.salt != folder.0);
-            if is_missing || is_replaced {
-                return;
+    /// The disk to which the copy should go. One that goes without its files returns to those that
+    /// it left last, if it can.
+    pub(super) async fn choose_target(
+        &self,
+        database: DatabaseId,
+        has_files: bool,
+    ) -> Result<Arc<Volume>, Obstacle> {
+        let manifest = self.0.volumes.manifest.read().clone();
+        let (mut sound, from) = (self.sound_volumes(), self.disk_of(database));
+        let is_share = has_files && manifest.disks[&from].duty != Duty::Retire;
+        sound.retain(|it| {
+            it.number != from && (!is_share || self.0.volumes.duty(it.number) == Duty::Fill)
+        });
+        let (mut free, mut obstacle) = (Vec::new(), DiskRefusal::NoOtherDisk.into());
+        let bytes = self.database_bytes(database).await;
+        for volume in sound {
+            let is_listed = manifest.old_copies.contains(&(database, volume.number));
+            let is_claimed = volume.is_folder_claimed(database);
+            match volume.has_folder(database) {
+                true if is_listed && !has_files && !is_claimed => return Ok(volume),
+                true => obstacle = Obstacle::OldFiles,
+                false if is_claimed => obstacle = Obstacle::OldFiles,
+                false if self.room_on(&volume, &manifest).await >= bytes => free.push(volume),
+                false => {}
             }
         }
+        let disk = emptiest(&manifest, &free).ok_or(obstacle)?;
+        Ok(self.0.volumes.get(disk))
+    }
+
+    /// Less what the copies that are still being filled there may yet take.
+    async fn room_on(&self, volume: &Volume, manifest: &Manifest) -> u64 {
+        let mut promised = 0;
+        for id in manifest.copies_on(volume.number) {
+            promised += match self.status_of(id) {
+                Some(it) if it.caught_up && !it.seeding => {
+                    it.pages_unconfirmed * candor_store::PAGE_BYTES as u64
+                }
+                _ => self.database_bytes(id).await,
+            };
+        }
+        volume.spare_bytes().saturating_sub(promised)
+    }
+
+    /// The room that a copy needs here. One that is closed or empty cannot tell, so all are asked.
+    async fn database_bytes(&self, database: DatabaseId) -> u64 {
+        let (hosts, mut bytes) = (self.hosts(database), self.copy_bytes(None));
+        if !hosts.contains(&self.me()) {
+            return 0;
+        }
+        for node in hosts {
+            let report = self.report(node).await;
+            if let Some(CopyReport::Open(it)) =
+                report.and_then(|mut it| it.copies.remove(&database))
+            {
+                bytes = bytes.max(self.copy_bytes(Some(&it)));
+            }
+        }
+        bytes
     }
 
     fn choose_home(&self, database: DatabaseId) -> Result<Home, DiskRefusal> {
@@ -95,11 +120,11 @@ impl Host {
         let old = self.0.volumes.manifest.read().old_copies.clone();
         sound.retain(|it| !old.contains(&(database, it.number)));
         // The manifest may have lost a write, or the first disk was added as this copy began.
-        let has_files = |it: &Volume| it.folders.has_copy(database).unwrap_or(false);
-        let rank = |it: &Arc<Volume>| (has_files(it), it.spare_bytes() > 0);
+        let rank = |it: &Arc<Volume>| (it.has_folder(database), it.spare_bytes() > 0);
         let best = sound.iter().map(rank).max();
         sound.retain(|it| Some(rank(it)) == best);
         self.0.volumes.change(|manifest| {
+            sound.retain(|it| !it.is_folder_claimed(database));
             let disk = emptiest(manifest, &sound).ok_or(DiskRefusal::NoOtherDisk)?;
             Ok(*(manifest.homes.entry(database)).or_insert(Home { disk, salt: 0 }))
         })?
@@ -125,33 +150,6 @@ fn emptiest_of(
 /// How crowded a disk of that size is with that many copies.
 pub(super) fn load(copies: usize, disk_bytes: u64) -> f64 {
     copies as f64 / disk_bytes.max(1) as f64
-}
-
-async fn watch_presence(host: Host, volume: Arc<Volume>) {
-    loop {
-        let (host, looked_at) = (host.clone(), volume.clone());
-        let presence = blocking(move || {
-            host.0.volumes.identify(&looked_at)?;
-            if looked_at.pacer.space().report().is_none() {
-                looked_at.pacer.space().sample(&*looked_at.disk());
-            }
-            Ok(())
-        });
-        let mut looking = std::pin::pin!(presence);
-        let presence = Some(match timeout(LOOK_TIMEOUT, &mut looking).await {
-            Ok(presence) => presence,
-            Err(_) => {
-                volume.presence.send_replace(Some(Err(NO_ANSWER.into())));
-                looking.await
-            }
-        });
-        if volume.presence.send_replace(presence.clone()) != presence
-            && let Some(Err(problem)) = presence
-        {
-            tracing::error!("disk {}: {problem}", volume.number);
-        }
-        sleep(LOOK_FOR_DISK_EVERY).await;
-    }
 }
 
 #[cfg(test)]

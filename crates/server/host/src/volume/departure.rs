@@ -1,11 +1,12 @@
-//! Takes a copy to another disk of its node. To the database this is a replaced disk (I11).
+//! Closes a copy that is to change disks. A working copy takes its files along: see `copying`.
 //!
-//! 1. The other copies must be whole: one the active, and the other its acker.
-//! 2. The copy closes. The others must still be whole, and have all its log. Otherwise it opens again.
-//!    Each node asks only after it has closed, so two cannot both go on.
-//! 3. The manifest names the new disk and a new folder id. The copy starts empty there, and is seeded.
-//! 4. Once it has read its pages back, the old files are deleted. Those of a copy that was not
-//!    following the active may hold mail that the database gave up, and are left to the operator.
+//! A copy whose disk fails or lies starts empty on the other disk, under a new folder id, and is
+//! seeded. To the database that is a replaced disk (I11). It may go only if:
+//!
+//! - Another copy is active, and so has all the mail. If this copy still works, the third must be whole too.
+//! - No other copy is on its way. Each node asks again after it has closed, so two cannot both go on.
+//! - The coordinator's record has dropped it as an acker, so that no failover looks for commits on it.
+//!   A record never drops its last acker, so a broken copy beside a lone active does not wait for that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,21 +14,23 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{CopyStatus, Input, NodeId, RoleName};
-use candor_store::Position;
+use candor_store::StoreError;
+use tokio::sync::{MutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::choice::emptiest;
+use super::copying::Copying;
 use super::manifest::Home;
-use super::relocation::is_whole;
-use super::{DiskRefusal, Volume, blocking};
+use super::mirror::{Mirror, MirrorError};
+use super::relocation::{follows, is_whole};
+use super::{DiskRefusal, Volume, Volumes, blocking};
 use crate::copy::{HostedCopy, Work};
 use crate::{CopyReport, Host, lifecycle};
 
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const DROP_ACKER_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOW_OPENING_AFTER: Duration = Duration::from_secs(10);
-const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(20);
+const PICK_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Obstacle {
@@ -39,131 +42,226 @@ pub enum Obstacle {
     Leaving(NodeId),
     #[error("no other copy is active yet")]
     NoOtherActive,
+    #[error("the coordinator does not answer")]
+    NoCoordinator,
+    #[error("the coordinator's record still counts on this copy")]
+    StillListed,
+    #[error("this copy has not closed yet")]
+    NotClosed,
+    #[error("its turn comes after database {0}, whose new copy is not whole yet")]
+    Queued(DatabaseId),
+    #[error("the other sound disks have files of an earlier copy of it")]
+    OldFiles,
+    #[error(transparent)]
+    Copying(#[from] MirrorError),
     #[error(transparent)]
     Disk(#[from] DiskRefusal),
 }
 
-type Others = BTreeMap<NodeId, Box<CopyStatus>>;
+pub(super) enum Departure {
+    WithFiles(Arc<Copying>, Box<Mirror>),
+    Empty,
+}
 
-fn has_active(others: &Others) -> bool {
-    (others.values()).any(|it| it.role == RoleName::Active && it.waiting.is_none())
+/// Waits for the copy's own task, which alone opens and closes it.
+pub(super) struct DepartureOrder {
+    database: DatabaseId,
+    departure: Departure,
+    outcome: oneshot::Sender<Result<(), Obstacle>>,
+}
+
+/// While it lasts, the node reports that the copy is leaving, and none of its other copies does.
+pub(super) struct Turn<'a> {
+    volumes: &'a Volumes,
+    database: DatabaseId,
+    _turn: MutexGuard<'a, ()>,
+}
+
+impl Turn<'_> {
+    pub async fn depart(self, departure: Departure) -> Result<(), Obstacle> {
+        let (outcome, mut ended) = oneshot::channel();
+        self.volumes.departure.send_replace(Some(DepartureOrder {
+            database: self.database,
+            departure,
+            outcome,
+        }));
+        let outcome = match timeout(PICK_UP_TIMEOUT, &mut ended).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                // An order that has been picked up is carried out all the same.
+                self.volumes.departure.send_replace(None);
+                ended.await
+            }
+        };
+        outcome.unwrap_or(Err(Obstacle::NotClosed))
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        *self.volumes.leaving.lock() = None;
+    }
+}
+
+/// A database's other copies. `None` stands for one that is closed, or does not answer.
+struct Others(BTreeMap<NodeId, Option<Box<CopyStatus>>>);
+
+impl Others {
+    fn open(&self) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+        (self.0.iter()).filter_map(|(&node, copy)| Some((node, copy.as_deref()?)))
+    }
+
+    /// It may be waiting for a passive.
+    fn active(&self) -> Option<(NodeId, &CopyStatus)> {
+        let actives = self.open().filter(|it| it.1.role == RoleName::Active);
+        actives.max_by_key(|it| it.1.epoch)
+    }
+
+    fn expect_whole(&self) -> Result<(), Obstacle> {
+        if let Some((&node, _)) = (self.0.iter()).find(|it| !it.1.as_deref().is_some_and(is_whole))
+        {
+            return Err(Obstacle::Unhealthy(node));
+        }
+        let Some((leader, active)) = self.active() else {
+            return Ok(());
+        };
+        let acks = |node| (active.passives.iter()).any(|it| it.node == node && it.is_acker);
+        let behind = self.0.keys().find(|&&it| it != leader && !acks(it));
+        behind.map_or(Ok(()), |&node| Err(Obstacle::Behind(node)))
+    }
 }
 
 impl Host {
     /// Whether the database would still have two whole copies without the one on `node`.
     pub async fn can_spare_copy(&self, database: DatabaseId, node: NodeId) -> Result<(), Obstacle> {
         match self.other_copies(database, node).await {
-            Ok(_) | Err(Obstacle::Leaving(_)) => Ok(()),
-            Err(obstacle) => Err(obstacle),
+            Err(Obstacle::Leaving(_)) => Ok(()),
+            others => others?.expect_whole(),
         }
     }
 
     async fn other_copies(&self, database: DatabaseId, but: NodeId) -> Result<Others, Obstacle> {
-        let mut others = Others::new();
+        let mut others = BTreeMap::new();
         for node in self.copies(database).into_iter().filter(|&it| it != but) {
-            let mut report = self.report(node).await.ok_or(Obstacle::Unhealthy(node))?;
-            if report.disks.iter().any(|it| it.leaving == Some(database)) {
+            let report = self.report(node).await;
+            if (report.iter().flat_map(|it| &it.disks)).any(|it| it.leaving == Some(database)) {
                 return Err(Obstacle::Leaving(node));
             }
-            match report.copies.remove(&database) {
-                Some(CopyReport::Open(copy)) if is_whole(&copy) => others.insert(node, copy),
-                _ => return Err(Obstacle::Unhealthy(node)),
+            match report.and_then(|mut it| it.copies.remove(&database)) {
+                Some(CopyReport::Open(copy)) => others.insert(node, Some(copy)),
+                _ => others.insert(node, None),
             };
         }
-        let active = others.iter().find(|it| it.1.role == RoleName::Active);
-        if let Some((&leader, active)) = active {
-            let is_acker = |node| {
-                active
-                    .passives
-                    .iter()
-                    .any(|it| it.node == node && it.is_acker)
-            };
-            if let Some(&node) = others.keys().find(|&&it| it != leader && !is_acker(it)) {
-                return Err(Obstacle::Behind(node));
-            }
+        Ok(Others(others))
+    }
+
+    pub(super) async fn take_turn_to_leave(&self, database: DatabaseId) -> Turn<'_> {
+        let volumes = &self.0.volumes;
+        let _turn = volumes.turn_to_leave.lock().await;
+        *volumes.leaving.lock() = Some(database);
+        Turn {
+            volumes,
+            database,
+            _turn,
         }
-        Ok(others)
     }
 
-    /// The sound disks with room for the copy, and without files of an earlier one.
-    async fn targets(
-        &self,
-        database: DatabaseId,
-        others: &Others,
-    ) -> Result<Vec<Arc<Volume>>, DiskRefusal> {
-        let bytes = others.values().map(|it| self.copy_bytes(Some(it))).max();
-        let (mut sound, from) = (self.sound_volumes(), self.disk_of(database));
-        let old = self.0.volumes.manifest.read().old_copies.clone();
-        blocking(move || {
-            sound.retain(|it| {
-                it.number != from
-                    && Some(it.spare_bytes()) >= bytes
-                    && !old.contains(&(database, it.number))
-                    && matches!(it.folders.has_copy(database), Ok(false))
-            });
-            (!sound.is_empty())
-                .then_some(sound)
-                .ok_or(DiskRefusal::NoOtherDisk)
-        })
-        .await
+    /// Succeeds if mail would flow without this copy. An active copy begins to hand over.
+    pub(super) async fn prepare_to_close(&self, database: DatabaseId) -> Result<(), Obstacle> {
+        // Without the coordinator, the copy would not count again once it has opened.
+        (self.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
+        let others = self.other_copies(database, self.me()).await?;
+        others.expect_whole()?;
+        if others.active().is_some_and(|it| it.1.waiting.is_none()) {
+            return Ok(());
+        } else if let Some((successor, _)) = others.open().min_by_key(|it| it.1.disk_lies) {
+            self.switchover(database, successor);
+        }
+        Err(Obstacle::NoOtherActive)
     }
 
-    /// Step 1. The copy's own task takes the next two, in [`Self::leave_disk`].
-    pub(super) async fn send_off(&self, database: DatabaseId) -> Result<(), Obstacle> {
-        if !self.status_of(database).is_some_and(|it| it.caught_up) && !self.is_broken(database) {
-            return Err(Obstacle::Behind(self.me()));
+    /// The rules at the top of this file.
+    async fn may_start_empty(&self, database: DatabaseId, works: bool) -> Result<(), Obstacle> {
+        if works {
+            self.prepare_to_close(database).await?;
         }
         let others = self.other_copies(database, self.me()).await?;
-        self.targets(database, &others).await?;
-        if !has_active(&others) {
-            if let Some((&successor, _)) = others.iter().min_by_key(|it| it.1.disk_lies) {
-                self.switchover(database, successor);
-            }
-            return Err(Obstacle::NoOtherActive);
+        let (leader, active) = others.active().ok_or(Obstacle::NoOtherActive)?;
+        let is_on_its_way = |it: &CopyStatus| !it.caught_up && it.disk_trouble.is_none();
+        if let Some((node, _)) = others.open().find(|it| is_on_its_way(it.1)) {
+            return Err(Obstacle::Behind(node));
+        } else if active.disk_trouble.is_some() {
+            return Err(Obstacle::Unhealthy(leader));
         }
-        let departure = &self.0.volumes.departure;
-        departure.send_replace(Some(database));
-        let mut ended = departure.subscribe();
-        drop(timeout(DEPARTURE_TIMEOUT, ended.wait_for(Option::is_none)).await);
-        departure.send_replace(None);
+        let record = (self.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
+        let is_alone = others.open().all(|it| it.0 == leader || !follows(it.1));
+        if record.doubted || (record.serving(), record.epoch) != (Some(leader), active.epoch) {
+            return Err(Obstacle::NoOtherActive);
+        } else if record.ackers.contains(&self.me()) && (works || !is_alone) {
+            return Err(Obstacle::StillListed);
+        }
         Ok(())
+    }
+
+    pub(super) async fn move_without_files(&self, database: DatabaseId) -> Result<(), Obstacle> {
+        self.choose_target(database, false).await?;
+        let turn = self.take_turn_to_leave(database).await;
+        match self.may_start_empty(database, self.works(database)).await {
+            // Closing it ends that.
+            Ok(()) | Err(Obstacle::StillListed) => {}
+            Err(obstacle) => return Err(obstacle),
+        }
+        // A trial, so that the copy does not close in vain again and again.
+        let host = self.clone();
+        let saving = blocking(move || host.0.volumes.change(|it| it.generation += 1));
+        saving.await.map_err(DiskRefusal::from)?;
+        turn.depart(Departure::Empty).await
     }
 
     pub(crate) async fn await_departure(&self, database: DatabaseId) {
         let mut departure = self.0.volumes.departure.subscribe();
-        drop(departure.wait_for(|it| *it == Some(database)).await);
+        let is_due = |it: &Option<DepartureOrder>| it.iter().any(|it| it.database == database);
+        drop(departure.wait_for(is_due).await);
     }
 
-    /// Steps 2 and 3. The copy is closed afterwards, whether or not it has another disk.
-    pub(crate) async fn leave_disk(&self, copy: &Arc<HostedCopy>) {
-        let database = copy.id;
-        let (before, is_broken) = (self.status_of(database), self.is_broken(database));
+    fn pick_up_order(&self, database: DatabaseId) -> Option<DepartureOrder> {
+        let mut order = None;
+        (self.0.volumes.departure)
+            .send_modify(|it| order = it.take_if(|it| it.database == database));
+        order
+    }
+
+    /// Returns whether the copy is closed, be it on another disk or the same. One that still has a
+    /// request under way closes only if it leaves, since those files must not be opened again.
+    pub(crate) async fn leave_disk(&self, copy: &Arc<HostedCopy>) -> bool {
+        let (database, is_open) = (copy.id, copy.change(None, |_| ()).is_some());
+        let Some(order) = self.pick_up_order(database) else {
+            return !is_open;
+        };
+        let has_worked = self.works(database);
+        let is_tracked = matches!(&order.departure, Departure::WithFiles(it, _) if it.is_current());
         copy.drive(self, [Work::Input(Input::Dismiss)]);
-        let is_hung = before.is_some()
-            && timeout(CLOSE_TIMEOUT, lifecycle::run(self, copy))
-                .await
-                .is_err();
-        let has_followed = before.as_ref().is_some_and(|it| it.caught_up);
-        let end = copy.change(None, |it| it.replica().store().end().position);
-        let log_end = end.filter(|_| has_followed).map(|it| it.1);
-        copy.close("it is moving to another disk".into());
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        while (has_followed || is_broken || is_hung)
-            && let Err(obstacle) = self.switch_disk(database, log_end).await
-        {
-            let may_pass = matches!(obstacle, Obstacle::Behind(_) | Obstacle::Leaving(_));
-            // Files with a write in flight must not be opened again.
-            if !(is_hung || (may_pass && Instant::now() < deadline)) {
-                tracing::warn!("database {database} stays on its disk for now: {obstacle}");
-                break;
-            }
-            sleep(ASK_AGAIN_DELAY).await;
+        let closing = match is_open {
+            true => Some(timeout(CLOSE_TIMEOUT, lifecycle::run(self, copy)).await),
+            false => None,
+        };
+        let is_hung = matches!(closing, Some(Err(_)));
+        let is_clean = has_worked && matches!(closing, Some(Ok(StoreError::Moved)));
+        let outcome = match order.departure {
+            Departure::WithFiles(it, mirror) if is_tracked && is_clean => it.finish(*mirror).await,
+            Departure::WithFiles(..) => Err(MirrorError::Interrupted.into()),
+            Departure::Empty => self.start_empty(database, is_clean).await,
+        };
+        let is_closed = outcome.is_ok() || !is_hung;
+        if is_closed && (is_open || outcome.is_ok()) {
+            copy.close("it is moving to another disk".into());
         }
-        self.end_departure(database);
+        _ = order.outcome.send(outcome);
+        is_closed
     }
 
-    /// Runs a step of opening the copy. `None` if its disk hangs, and the copy has left for another.
-    /// The step may then still end, but on files that are never opened again.
+    /// Runs a step of opening the copy. `None` if the copy has another disk by now. The step may
+    /// then still end, but on files that are never opened again.
     pub(crate) async fn unless_sent_off<T>(
         &self,
         database: DatabaseId,
@@ -177,11 +275,15 @@ impl Host {
         let done = loop {
             tokio::select! {
                 done = &mut step => break Some(done),
+                () = volume.await_replacement() => break None,
                 () = self.await_departure(database) => {}
             }
-            let switched = self.switch_disk(database, None).await;
-            self.end_departure(database);
-            if switched.is_ok() {
+            if let Some(order) = self.pick_up_order(database)
+                && let Departure::Empty = order.departure
+            {
+                _ = order.outcome.send(self.start_empty(database, false).await);
+            }
+            if self.disk_of(database) != volume.number {
                 break None;
             }
         };
@@ -189,47 +291,44 @@ impl Host {
         done
     }
 
-    fn end_departure(&self, database: DatabaseId) {
-        (self.0.volumes.departure)
-            .send_if_modified(|it| it.take_if(|it| *it == database).is_some());
+    /// The copy must have stopped. If it `has_worked` until then, its old files are deleted in time.
+    async fn start_empty(&self, database: DatabaseId, has_worked: bool) -> Result<(), Obstacle> {
+        let deadline = Instant::now() + DROP_ACKER_TIMEOUT;
+        while let Err(obstacle) = self.may_start_empty(database, has_worked).await {
+            let may_pass = matches!(obstacle, Obstacle::StillListed | Obstacle::Leaving(_));
+            if !may_pass || Instant::now() >= deadline {
+                tracing::warn!("database {database} stays on its disk for now: {obstacle}");
+                return Err(obstacle);
+            }
+            sleep(ASK_AGAIN_DELAY).await;
+        }
+        let to = self.choose_target(database, false).await?;
+        let (host, from) = (self.clone(), self.0.volumes.of(database));
+        blocking(move || {
+            host.0
+                .volumes
+                .change(|manifest| {
+                    if to.is_folder_claimed(database) {
+                        return Err(Obstacle::OldFiles);
+                    }
+                    let (disk, salt) = (to.number, crate::random());
+                    from.leave(manifest, database, Home { disk, salt }, has_worked);
+                    Ok(())
+                })
+                .map_err(DiskRefusal::from)??;
+            host.note_departure(database, &from, "where the active fills it");
+            Ok(())
+        })
+        .await
     }
 
-    /// `log_end` is that of the closed copy, if it was following the active.
-    async fn switch_disk(
-        &self,
-        database: DatabaseId,
-        log_end: Option<Position>,
-    ) -> Result<(), Obstacle> {
-        let others = self.other_copies(database, self.me()).await?;
-        if let Some((&node, _)) = others.iter().find(|it| Some(it.1.log_end) < log_end) {
-            return Err(Obstacle::Behind(node));
-        } else if !has_active(&others) {
-            return Err(Obstacle::NoOtherActive);
-        }
-        let targets = self.targets(database, &others).await?;
-        let (host, old) = (self.clone(), self.0.volumes.of(database));
-        let from = old.number;
-        let switching = blocking(move || {
-            host.0.volumes.change(|manifest| {
-                let disk = emptiest(manifest, &targets).ok_or(DiskRefusal::NoOtherDisk)?;
-                let salt = crate::random();
-                manifest.homes.insert(database, Home { disk, salt });
-                manifest
-                    .old_copies
-                    .extend(log_end.map(|_| (database, from)));
-                Ok::<_, DiskRefusal>(disk)
-            })?
-        });
-        let to = switching.await?;
+    pub(super) fn note_departure(&self, database: DatabaseId, old: &Arc<Volume>, how: &str) {
+        let (from, to, old) = (old.number, self.disk_of(database), old.clone());
         tracing::info!(
-            "database {database}: this copy has left disk {from}, and starts anew on disk {to}"
+            "database {database}: this copy has left disk {from}, and starts anew on disk {to}, {how}"
         );
         old.note_opening(database, true);
         // Nothing waits for this, since that disk may hang.
-        self.0.runtime.spawn_blocking(move || {
-            old.pacer.withdraw(database);
-            old.queue.disk.release(database);
-        });
-        Ok(())
+        self.0.runtime.spawn_blocking(move || old.release(database));
     }
 }

@@ -1,9 +1,14 @@
 //! A node's disks. Each is a [`Volume`], with its own queue, pacing, blame and space.
 
 mod choice;
+mod copying;
 mod departure;
+mod disposal;
+mod inventory;
 mod manifest;
+mod mirror;
 mod orders;
+mod presence;
 mod relocation;
 mod report;
 
@@ -11,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use candor_disk::{DatabaseId, Disk, ReadPath};
 use candor_replica::{DataFolderId, Pacer};
@@ -22,8 +28,13 @@ use tokio::time::Instant;
 use crate::disk::DiskQueue;
 use crate::placements::CopyFolders;
 use crate::set_aside::SetAside;
+use departure::DepartureOrder;
+pub(crate) use disposal::{Contents, SpareProof, Verdict};
+use inventory::Finding;
 use manifest::{DiskEntry, Duty, Home, Manifest};
 pub use orders::{DiskOrder, DiskRefusal};
+pub(crate) use presence::OpenedIn;
+use presence::Presence;
 pub(crate) use relocation::keep_relocating;
 pub use report::{DiskReport, DiskState};
 
@@ -37,7 +48,8 @@ pub const MAX_DISKS: DiskNumber = 64;
 pub type IdentifyDisk =
     Box<dyn Fn(Option<DataFolderId>) -> Result<DataFolderId, String> + Send + Sync>;
 
-/// Makes the means to reach a disk at a path, without touching it.
+/// Makes the means to reach a disk at a path, without touching it. Those that it made for that
+/// number before open no more files.
 pub type AttachDisk = Box<dyn Fn(DiskNumber, &Path) -> (Arc<dyn Disk>, IdentifyDisk) + Send + Sync>;
 
 pub(crate) struct Volume {
@@ -48,21 +60,33 @@ pub(crate) struct Volume {
     pub folders: CopyFolders,
     pub set_aside: SetAside,
     pub space_is_due: Notify,
+    /// Its record of lies has been read, or found absent.
+    pub has_recalled_lies: AtomicBool,
     identify: IdentifyDisk,
+    /// Its folders `db<N>` as of the last look, be they homes or old copies.
+    copy_folders: Mutex<BTreeMap<DatabaseId, Finding>>,
+    /// See [`inventory::FolderClaim`].
+    claimed: Mutex<BTreeSet<DatabaseId>>,
     /// The copies whose last opening failed.
     unopened: Mutex<BTreeSet<DatabaseId>>,
     /// Those whose opening has gone on for long.
     slow_to_open: Mutex<BTreeSet<DatabaseId>>,
-    /// Whether it was there at the last look. `None` before the first.
-    presence: watch::Sender<Option<Result<(), String>>>,
-    /// Why the last copy that was to leave it, or come to it, has not.
-    obstacle: Mutex<Option<String>>,
+    /// As of the last look.
+    presence: watch::Sender<Presence>,
+    is_replaced: watch::Sender<bool>,
+    /// When it last failed to take a copy's files, and how.
+    refused_copy: Mutex<Option<(Instant, String)>>,
+    /// For each copy that is to leave it or come to it: whether it only awaits its turn, and the reason.
+    obstacles: Mutex<BTreeMap<DatabaseId, (bool, String)>>,
     /// Since when it has had an obstacle, with no copy on its way.
     held_up_since: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Volumes {
     data_folder: PathBuf,
+    /// That of the folder that was last found there.
+    data_folder_id: watch::Sender<Option<DataFolderId>>,
+    has_other_disks: Notify,
     attach: AttachDisk,
     tidy_up: fn(),
     /// Has every disk of the manifest, and those that an operator has tried to add.
@@ -70,19 +94,20 @@ pub(crate) struct Volumes {
     manifest: RwLock<Manifest>,
     /// Held while the manifest is changed and saved, so that its readers wait for no disk.
     changing: Mutex<()>,
-    changed: Notify,
-    /// Held while an order is carried out.
+    /// Turns true when the data folder is no longer the only disk.
+    is_several: watch::Sender<bool>,
+    /// Held while an order is checked and saved. Its holder touches no disk but the data folder.
     ordering: Mutex<()>,
-    /// The copy that is about to leave its disk.
+    turn_to_leave: tokio::sync::Mutex<()>,
+    /// The copy that has that turn.
     leaving: Mutex<Option<DatabaseId>>,
-    /// The same, once it is to close.
-    departure: watch::Sender<Option<DatabaseId>>,
+    departure: watch::Sender<Option<DepartureOrder>>,
 }
 
 impl Volumes {
     /// It blocks, and must be called within the runtime.
     pub fn open(data_folder: &Path, attach: AttachDisk, tidy_up: fn()) -> io::Result<Self> {
-        let manifest = Manifest::load(data_folder);
+        let manifest = Manifest::load(data_folder)?;
         let volumes = Self {
             data_folder: data_folder.to_owned(),
             attach,
@@ -90,13 +115,18 @@ impl Volumes {
             attached: RwLock::default(),
             manifest: RwLock::new(manifest.clone()),
             changing: Mutex::default(),
-            changed: Notify::new(),
+            data_folder_id: watch::Sender::new(None),
+            has_other_disks: Notify::new(),
+            is_several: watch::Sender::new(!manifest.is_single()),
+            turn_to_leave: Default::default(),
             ordering: Mutex::default(),
             leaving: Mutex::default(),
             departure: watch::Sender::new(None),
         };
-        for (number, entry) in manifest.disks {
-            volumes.attach(number, entry)?;
+        for (number, entry) in manifest.disks.clone() {
+            volumes
+                .attach(number, entry)?
+                .assume(manifest.seen_on(number));
         }
         Ok(volumes)
     }
@@ -105,6 +135,11 @@ impl Volumes {
         if let Some(volume) = self.attached.read().get(&number) {
             return Ok(volume.clone());
         }
+        self.attach_anew(number, entry)
+    }
+
+    /// The disk that had that number is given up, with all that still waits for it.
+    fn attach_anew(&self, number: DiskNumber, entry: DiskEntry) -> io::Result<Arc<Volume>> {
         let path = entry.path(&self.data_folder, number);
         let (disk, identify) = (self.attach)(number, &path);
         let queue = DiskQueue::start(disk, self.tidy_up)?;
@@ -120,12 +155,19 @@ impl Volumes {
             identify,
             unopened: Mutex::default(),
             slow_to_open: Mutex::default(),
-            presence: watch::Sender::new(None),
-            obstacle: Mutex::default(),
+            has_recalled_lies: AtomicBool::new(false),
+            copy_folders: Mutex::default(),
+            claimed: Mutex::default(),
+            presence: watch::Sender::new(Presence::Unseen),
+            is_replaced: watch::Sender::new(false),
+            refused_copy: Mutex::default(),
+            obstacles: Mutex::default(),
             held_up_since: Mutex::default(),
             path,
         });
-        attached.insert(number, volume.clone());
+        if let Some(old) = attached.insert(number, volume.clone()) {
+            old.is_replaced.send_replace(true);
+        }
         Ok(volume)
     }
 
@@ -181,10 +223,6 @@ impl Volumes {
             .unwrap_or_else(|| self.first().queue.disk.read_path())
     }
 
-    pub fn set_aside_entries(&self) -> Vec<(DatabaseId, String)> {
-        (self.all().iter().flat_map(|it| it.set_aside.entries())).collect()
-    }
-
     /// It blocks. A copy on a disk that is away still counts.
     pub fn has_copy(&self, database: DatabaseId) -> io::Result<bool> {
         if !self.is_single() {
@@ -193,12 +231,6 @@ impl Volumes {
         let folders = &self.first().folders;
         _ = folders.finish_removal(database);
         folders.has_copy(database)
-    }
-
-    /// It blocks. The copy must be closed.
-    pub fn remove_copy(&self, database: DatabaseId) -> io::Result<()> {
-        self.of(database).remove_copy(database)?;
-        self.change(|it| _ = it.homes.remove(&database))
     }
 
     /// It blocks. Nobody sees the change before it is saved.
@@ -210,15 +242,25 @@ impl Volumes {
             next.generation += 1;
             next.save(&self.data_folder)?;
             *self.manifest.write() = next;
-            self.changed.notify_one();
+            self.is_several.send_replace(!self.is_single());
         }
         Ok(outcome)
     }
 
     /// It blocks. A disk is claimed the first time, and must be that same folder from then on.
     fn identify(&self, volume: &Volume) -> Result<DataFolderId, String> {
-        let entry = self.manifest.read().disks[&volume.number];
+        let mut entry = self.manifest.read().disks[&volume.number];
+        let has_owner = || {
+            matches!(
+                volume.path.join(presence::OWNER_FILE).try_exists(),
+                Ok(true)
+            )
+        };
+        (entry.folder).take_if(|it| *it == manifest::UNKNOWN_FOLDER && has_owner());
         let id = (volume.identify)(entry.folder)?;
+        if *volume.is_replaced.borrow() {
+            return Err("its disk has been replaced".into());
+        }
         if entry.folder.is_none() && !entry.is_data_folder {
             let saving =
                 self.change(|it| it.disks.entry(volume.number).or_default().folder = Some(id));
@@ -240,10 +282,10 @@ impl Volume {
         self.queue.disk.clone()
     }
 
-    fn remove_copy(&self, database: DatabaseId) -> io::Result<()> {
+    /// It blocks. For a closed copy whose files are about to go.
+    fn release(&self, database: DatabaseId) {
         self.pacer.withdraw(database);
         self.queue.disk.release(database);
-        self.folders.remove_copy(database)
     }
 
     fn spare_bytes(&self) -> u64 {

@@ -1,19 +1,23 @@
 //! Adding and retiring a disk. An order only changes the manifest, and `relocation` does the rest.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::NodeId;
+use candor_replica::{DataFolderId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::manifest::{Duty, Home, numbered};
-use super::{DiskNumber, FIRST_DISK, MAX_DISKS};
+use super::manifest::{Duty, Home, LastSeen, numbered};
+use super::presence::{LOOK_TIMEOUT, NO_ANSWER, Presence};
+use super::{DiskNumber, FIRST_DISK, MAX_DISKS, Volume, blocking};
 use crate::Host;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The first level whose builds all know [`DiskOrder::Forget`].
+const FORGET_LEVEL: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum DiskOrder {
@@ -21,6 +25,8 @@ pub enum DiskOrder {
     /// The operator's word that another disk is at the path for good.
     Replace,
     Retire,
+    /// The operator's word that a retired disk is gone for good, with whatever it still held.
+    Forget,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -62,6 +68,11 @@ impl Host {
         disk: DiskNumber,
         order: DiskOrder,
     ) -> Result<(), DiskRefusal> {
+        if matches!(order, DiskOrder::Forget) && node != self.me() && self.level() < FORGET_LEVEL {
+            let why =
+                format!("until `candor upgrade finish`, only node {node} itself takes this order");
+            return Err(DiskRefusal::Unusable(why));
+        }
         let asking = self.ask(node, Question::Disk(disk, order));
         match tokio::time::timeout(ORDER_TIMEOUT, asking).await {
             Ok(Response::Disk(outcome)) => outcome,
@@ -71,17 +82,19 @@ impl Host {
 
     pub(crate) fn obey_disk_order(&self, disk: DiskNumber, order: DiskOrder, asker: Asker) {
         let host = self.clone();
-        self.0.runtime.spawn_blocking(move || {
+        self.0.runtime.spawn(async move {
+            let worker = host.clone();
             let outcome = match order {
-                DiskOrder::Add => host.add_disk(disk, false),
-                DiskOrder::Replace => host.add_disk(disk, true),
-                DiskOrder::Retire => host.retire_disk(disk),
+                DiskOrder::Add => host.add_disk(disk, false).await,
+                DiskOrder::Replace => host.add_disk(disk, true).await,
+                DiskOrder::Retire => blocking(move || worker.retire_disk(disk)).await,
+                DiskOrder::Forget => blocking(move || worker.forget_disk(disk)).await,
             };
             host.respond(asker, Response::Disk(outcome));
         });
     }
 
-    fn add_disk(&self, disk: DiskNumber, is_replaced: bool) -> Result<(), DiskRefusal> {
+    async fn add_disk(&self, disk: DiskNumber, is_replaced: bool) -> Result<(), DiskRefusal> {
         if !(FIRST_DISK..=MAX_DISKS).contains(&disk) {
             return Err(DiskRefusal::BadNumber);
         } else if self
@@ -92,35 +105,75 @@ impl Host {
         {
             return Err(DiskRefusal::Restoring);
         }
+        let host = self.clone();
+        let examining = blocking(move || host.examine_disk(disk, is_replaced));
+        let examined = tokio::time::timeout(LOOK_TIMEOUT, examining).await;
+        let (volume, id) = examined.map_err(|_| DiskRefusal::Unusable(NO_ANSWER.into()))??;
+        let host = self.clone();
+        blocking(move || host.take_up_disk(volume, id)).await?;
+        // So that the next status raises no alarm for it.
+        let mut presence = self.0.volumes.get(disk).presence.subscribe();
+        let looking = presence.wait_for(|it| *it == Presence::There);
+        drop(tokio::time::timeout(LOOK_TIMEOUT / 2, looking).await);
+        Ok(())
+    }
+
+    /// It blocks for as long as the disk hangs, and so holds no lock. The data folder has no id here.
+    fn examine_disk(
+        &self,
+        disk: DiskNumber,
+        is_replaced: bool,
+    ) -> Result<(Arc<Volume>, Option<DataFolderId>), DiskRefusal> {
         let volumes = &self.0.volumes;
-        let _ordering = volumes.ordering.lock();
         let before = volumes.manifest.read().clone();
         let known = before.disks.get(&disk).copied();
-        let mut entry = known.unwrap_or_default();
+        let entry = known.unwrap_or_default();
         let path = entry.path(&volumes.data_folder, disk);
         if !path.is_dir() {
             return Err(DiskRefusal::NoFolder(path.display().to_string()));
         } else if known.is_some() && before.is_single() {
-            return Ok(());
+            return Ok((volumes.first(), None));
         }
         let held = Vec::from_iter(before.copies_on(disk).map(|it| it.0));
         let is_in_use = known.is_some_and(|it| it.duty != Duty::Retire);
         let is_known =
             |id: &u32| held.contains(id) || before.old_copies.contains(&(DatabaseId(*id), disk));
-        let has_strays = numbered(&path, "db").iter().any(|it| !is_known(it));
+        let found = numbered(&path, "db").map_err(|it| DiskRefusal::Unusable(it.to_string()))?;
+        let has_strays = found.iter().any(|it| !is_known(it));
         if has_strays && (is_replaced || !is_in_use) {
             return Err(DiskRefusal::NotEmpty(path.display().to_string()));
         }
         let volume = volumes.attach(disk, entry)?;
-        let must_be_same = !is_replaced && (is_in_use || !held.is_empty());
+        let may_hold_mail = !held.is_empty() || before.seen_on(disk) != LastSeen::default();
+        let must_be_same = !is_replaced && (is_in_use || may_hold_mail);
         let id = (volume.identify)(entry.folder.filter(|_| must_be_same));
         let id = Some(id.map_err(DiskRefusal::Unusable)?).filter(|_| !entry.is_data_folder);
-        if std::mem::replace(&mut entry.folder, id) != id {
-            volume.pacer.forget_lies();
+        Ok((volume, id))
+    }
+
+    fn take_up_disk(
+        &self,
+        mut volume: Arc<Volume>,
+        id: Option<DataFolderId>,
+    ) -> Result<(), DiskRefusal> {
+        let (volumes, disk) = (&self.0.volumes, volume.number);
+        let _ordering = volumes.ordering.lock();
+        let known = volumes.manifest.read().disks.get(&disk).copied();
+        if known.is_some() && volumes.is_single() {
+            return Ok(());
         }
-        entry.duty = Duty::Fill;
-        volume.pacer.space().sample(&*volume.disk());
-        volumes.change(|manifest| {
+        let is_another = known.is_some_and(|it| it.folder != id);
+        let mut entry = known.unwrap_or_default();
+        (entry.folder, entry.duty) = (id, Duty::Fill);
+        // First, so that no request to the old disk can reach a copy on the new one.
+        if is_another {
+            volume = volumes.attach_anew(disk, entry)?;
+            volume.assume(volumes.manifest.read().seen_on(disk));
+        }
+        let saving = volumes.change(|manifest| {
+            if is_another {
+                manifest.forget_files_on(disk);
+            }
             if manifest.is_single() {
                 manifest.adopt_copies(&volumes.data_folder);
                 let home = Home {
@@ -130,12 +183,35 @@ impl Host {
                 manifest.homes.extend(self.hosted().map(|it| (it, home)));
             }
             manifest.disks.insert(disk, entry);
-        })?;
-        volume.presence.send_replace(Some(Ok(())));
-        if known.is_none() {
+        });
+        if is_another || (known.is_none() && saving.is_ok()) {
             self.watch_volume(&volume);
         }
-        tracing::info!("disk {disk} is in use, at {}", path.display());
+        saving?;
+        *volume.refused_copy.lock() = None;
+        tracing::info!("disk {disk} is in use, at {}", volume.path.display());
+        Ok(())
+    }
+
+    fn forget_disk(&self, disk: DiskNumber) -> Result<(), DiskRefusal> {
+        let volumes = &self.0.volumes;
+        let volume = volumes.all().into_iter().find(|it| it.number == disk);
+        let volume = volume.ok_or(DiskRefusal::NoSuchDisk)?;
+        if matches!(
+            *volume.presence.borrow(),
+            Presence::Unseen | Presence::There
+        ) {
+            return Err(DiskRefusal::Unusable(
+                "it is still there. Unmount it first".into(),
+            ));
+        } else if volumes.manifest.read().copies_on(disk).next().is_some() {
+            let why = "it still has copies. Use `candor disk retire --wait` first";
+            return Err(DiskRefusal::Unusable(why.into()));
+        }
+        self.retire_disk(disk)?;
+        volumes.change(|it| it.forget_files_on(disk))?;
+        volume.assume(LastSeen::default());
+        tracing::warn!("an operator has said that disk {disk} is gone for good");
         Ok(())
     }
 

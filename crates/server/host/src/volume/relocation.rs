@@ -1,4 +1,5 @@
-//! Decides which copies change disks: those of a retiring disk, and a new disk's share.
+//! Decides which copies change disks: those of a retiring disk, those that have long been broken,
+//! and a new disk's share. Nothing here waits for a copy's disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,69 +12,185 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::choice::load;
+use super::departure::Obstacle;
 use super::manifest::Duty;
-use super::{Volume, blocking};
+use super::mirror::MirrorError;
+use super::presence::Presence;
+use super::{DiskNumber, Volume, blocking};
 use crate::{CopyReport, Host};
 
 const ROUND_PAUSE_MS: u64 = 250;
+/// Long enough to ask two nodes that do not answer.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// Uneven, so that two nodes that gave way to each other do not meet again.
+pub(super) fn round_pause() -> Duration {
+    Duration::from_millis(ROUND_PAUSE_MS + crate::random() % ROUND_PAUSE_MS)
+}
+
+struct Relocation {
+    host: Host,
+    retire_after: Duration,
+    faulty_since: BTreeMap<DiskNumber, Instant>,
+    broken_since: BTreeMap<(DatabaseId, DiskNumber), Instant>,
+    /// Working copies go one at a time. Broken ones do not wait for that, since it can take hours.
+    working_move: Option<(DatabaseId, JoinHandle<()>)>,
+}
 
 /// Retires each disk that has been at fault for `retire_after`, and moves the copies that must move.
 pub(crate) async fn keep_relocating(host: Host, retire_after: Duration) {
-    let (mut faulty_since, mut deletions) = (BTreeMap::new(), BTreeMap::new());
     let volumes = &host.0.volumes;
-    while volumes.is_single() {
-        volumes.changed.notified().await;
-    }
+    drop(volumes.is_several.subscribe().wait_for(|&it| it).await);
+    let mut relocation = Relocation {
+        host: host.clone(),
+        retire_after,
+        faulty_since: BTreeMap::new(),
+        broken_since: BTreeMap::new(),
+        working_move: None,
+    };
     loop {
-        // Uneven, so that two nodes that gave way to each other do not meet again.
-        sleep(Duration::from_millis(
-            ROUND_PAUSE_MS + crate::random() % ROUND_PAUSE_MS,
-        ))
-        .await;
+        sleep(round_pause()).await;
+        relocation.working_move.take_if(|it| it.1.is_finished());
+        relocation.note_broken_copies();
         for volume in volumes.all() {
-            let disk = volume.number;
-            if host.fault_of(&volume).is_none() || volumes.duty(disk) == Duty::Retire {
-                faulty_since.remove(&disk);
-            } else if faulty_since
-                .entry(disk)
-                .or_insert_with(Instant::now)
-                .elapsed()
-                >= retire_after
-            {
-                let host = host.clone();
-                // If no other disk can take its copies, the planner moves them to other nodes.
-                _ = blocking(move || host.retire_disk(disk)).await;
-            }
-            if deletions.get(&disk).is_none_or(JoinHandle::is_finished) {
-                let deleting = delete_old_copies(host.clone(), volume.clone());
-                deletions.insert(disk, tokio::spawn(deleting));
-            }
-            let is_held_up = host.relocate_for(&volume).await;
-            let mut since = volume.held_up_since.lock();
-            *since = is_held_up.then(|| since.unwrap_or_else(Instant::now));
+            relocation.retire_if_overdue(&volume).await;
+            relocation.relocate_for(&volume).await;
         }
     }
 }
 
-async fn delete_old_copies(host: Host, volume: Arc<Volume>) {
-    let old = host.0.volumes.manifest.read().old_copies.clone();
-    for (database, disk) in old.into_iter().filter(|it| it.1 == volume.number) {
-        if host.has_whole_copy(database) {
-            let (host, volume) = (host.clone(), volume.clone());
-            // After a failure the next round tries again.
-            blocking(move || {
-                let volumes = &host.0.volumes;
-                if volumes.identify(&volume).is_ok() && volume.remove_copy(database).is_ok() {
-                    _ = volumes.change(|it| it.old_copies.remove(&(database, disk)));
-                }
-            })
-            .await;
+impl Relocation {
+    /// A copy that opens only to fail again stays broken.
+    fn note_broken_copies(&mut self) {
+        let host = &self.host;
+        self.broken_since.retain(|&(id, disk), _| {
+            host.0.volumes.home(id).is_some_and(|it| it.disk == disk)
+                && (host.is_broken(id) || !host.has_whole_copy(id))
+        });
+        for id in host.0.volumes.databases() {
+            if host.is_broken(id) {
+                (self.broken_since.entry((id, host.disk_of(id)))).or_insert_with(Instant::now);
+            }
         }
     }
+
+    async fn retire_if_overdue(&mut self, volume: &Volume) {
+        let (host, disk) = (self.host.clone(), volume.number);
+        if host.fault_of(volume).is_none() || host.0.volumes.duty(disk) == Duty::Retire {
+            self.faulty_since.remove(&disk);
+            return;
+        }
+        let since = self.faulty_since.entry(disk).or_insert_with(Instant::now);
+        if since.elapsed() >= self.retire_after
+            && let Err(why) = blocking(move || host.retire_disk(disk)).await
+        {
+            // Those of its copies that fit still go, and the planner moves the rest to other nodes.
+            tracing::warn!("disk {disk} is at fault, and cannot be retired: {why}");
+            *since = Instant::now();
+        }
+    }
+
+    async fn relocate_for(&mut self, volume: &Arc<Volume>) {
+        let (host, disk) = (self.host.clone(), volume.number);
+        let duty = host.0.volumes.duty(disk);
+        let mut wanted = Vec::from_iter(host.0.volumes.manifest.read().copies_on(disk));
+        wanted.retain(|&id| {
+            let since = self.broken_since.get(&(id, disk));
+            let is_overdue = since.is_some_and(|it| it.elapsed() >= self.retire_after);
+            duty == Duty::Retire || (is_overdue && host.is_broken(id))
+        });
+        if duty == Duty::Fill && host.fault_of(volume).is_none() {
+            let share = host.copies_to_fill(volume);
+            if share.is_empty() && self.on_its_way().is_none() {
+                host.end_filling(disk).await;
+            }
+            wanted.extend(share);
+        }
+        volume.obstacles.lock().retain(|id, _| wanted.contains(id));
+        for database in wanted {
+            self.relocate(database, volume).await;
+        }
+        let obstacles = Vec::from_iter(volume.obstacles.lock().keys().copied());
+        let gets_on = (self.on_its_way()).is_some_and(|it| !obstacles.contains(&it));
+        let mut since = volume.held_up_since.lock();
+        *since = (!obstacles.is_empty() && !gets_on).then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// What holds it up is noted for `volume`, for whose sake the copy moves.
+    async fn relocate(&mut self, database: DatabaseId, volume: &Arc<Volume>) {
+        let host = self.host.clone();
+        let obstacle = if self.working_move.iter().any(|it| it.0 == database) {
+            return;
+        } else if !host.works(database) {
+            match host.is_broken(database) {
+                true => host.move_without_files(database).await.err(),
+                false => Some(Obstacle::Behind(host.me())),
+            }
+        } else if let Some(other) = self.on_its_way()
+            && (other != database || self.working_move.is_some())
+        {
+            Some(Obstacle::Queued(other))
+        } else {
+            let moving = tokio::spawn(move_working_copy(host, database, volume.clone()));
+            self.working_move = Some((database, moving));
+            // One that is refused at once must not keep the others from being tried.
+            if let Some((_, moving)) = &mut self.working_move
+                && tokio::time::timeout(REFUSAL_TIMEOUT, moving).await.is_ok()
+            {
+                self.working_move = None;
+            }
+            return;
+        };
+        volume.note_obstacle(database, obstacle.as_ref());
+    }
+
+    /// A working copy that is changing disks, or has done so and is not whole yet.
+    fn on_its_way(&self) -> Option<DatabaseId> {
+        let (host, moving) = (&self.host, self.working_move.as_ref().map(|it| it.0));
+        let old = host.0.volumes.manifest.read().old_copies.clone();
+        let is_arriving = |&id: &DatabaseId| !host.has_whole_copy(id) && !host.is_broken(id);
+        moving.or_else(|| old.into_iter().map(|it| it.0).find(is_arriving))
+    }
+}
+
+async fn move_working_copy(host: Host, database: DatabaseId, reason: Arc<Volume>) {
+    let moving = async {
+        // What a lying disk has lost would be held against the new one.
+        if host.is_broken(database) {
+            return host.move_without_files(database).await;
+        }
+        host.can_spare_copy(database, host.me()).await?;
+        let to = host.choose_target(database, true).await?;
+        reason.note_obstacle(database, None);
+        match host.move_with_files(database, to, &reason).await {
+            Err(Obstacle::Copying(MirrorError::Source(_))) => {
+                host.move_without_files(database).await
+            }
+            outcome => outcome,
+        }
+    };
+    reason.note_obstacle(database, moving.await.err().as_ref());
+}
+
+pub(super) fn follows(copy: &CopyStatus) -> bool {
+    copy.caught_up && copy.disk_trouble.is_none()
 }
 
 pub(super) fn is_whole(copy: &CopyStatus) -> bool {
-    copy.caught_up && !copy.seeding && copy.pages_pending == 0 && copy.disk_trouble.is_none()
+    follows(copy) && !copy.seeding && copy.pages_pending == 0
+}
+
+impl Volume {
+    pub(super) fn note_obstacle(&self, database: DatabaseId, obstacle: Option<&Obstacle>) {
+        let mut obstacles = self.obstacles.lock();
+        match obstacle {
+            Some(why) => {
+                let is_queued = matches!(why, Obstacle::Queued(_));
+                obstacles.insert(database, (is_queued, format!("database {database}: {why}")))
+            }
+            None => obstacles.remove(&database),
+        };
+    }
 }
 
 impl Host {
@@ -84,9 +201,13 @@ impl Host {
         }
     }
 
+    pub(super) fn works(&self, database: DatabaseId) -> bool {
+        self.status_of(database).is_some_and(|it| follows(&it))
+    }
+
     /// Also true if the copy has moved on to another node.
     pub(super) fn has_whole_copy(&self, database: DatabaseId) -> bool {
-        self.0.volumes.home(database).is_none()
+        !self.hosts(database).contains(&self.me())
             || (self.status_of(database))
                 .is_some_and(|it| is_whole(&it) && it.pages_unconfirmed == 0)
     }
@@ -96,61 +217,29 @@ impl Host {
         pages * PAGE_BYTES as u64 + self.layout().log_bytes
     }
 
-    /// Returns whether copies should move, and none does.
-    async fn relocate_for(&self, volume: &Volume) -> bool {
-        let (volumes, disk) = (&self.0.volumes, volume.number);
-        let wanted = match volumes.duty(disk) {
-            Duty::Serve => return false,
-            Duty::Retire => volumes.manifest.read().copies_on(disk).collect(),
-            Duty::Fill if self.fault_of(volume).is_some() => return false,
-            Duty::Fill => self.copies_to_fill(volume),
-        };
-        if wanted.is_empty() && volumes.duty(disk) == Duty::Fill && self.arriving().is_none() {
-            let host = self.clone();
-            let end_filling = move || {
-                host.0.volumes.change(|it| {
-                    if it.disks[&disk].duty == Duty::Fill {
-                        it.set_duty(disk, Duty::Serve);
-                    }
-                })
-            };
-            _ = blocking(end_filling).await;
-        }
-        let mut obstacle = None;
-        for database in wanted {
-            // Copies that still work go one at a time. The others have nothing to lose.
-            let works = self.status_of(database).is_some_and(|it| is_whole(&it));
-            if works && let Some(other) = self.arriving().filter(|&it| it != database) {
-                obstacle = Some(format!("database {other}: its new copy is not whole yet"));
-                continue;
-            }
-            *volumes.leaving.lock() = Some(database);
-            if let Err(why) = self.send_off(database).await {
-                obstacle = Some(format!("database {database}: {why}"));
-            }
-            *volumes.leaving.lock() = None;
-        }
-        let is_held_up = obstacle.is_some() && self.arriving().is_none();
-        *volume.obstacle.lock() = obstacle;
-        is_held_up
-    }
-
     /// Whether its disk may keep the copy from ever catching up.
     pub(super) fn is_broken(&self, database: DatabaseId) -> bool {
         let volume = self.0.volumes.of(database);
         let is_unopened = volume.unopened.lock().contains(&database);
         let is_retiring = self.0.volumes.duty(volume.number) == Duty::Retire;
+        let is_seen = *volume.presence.borrow() != Presence::Unseen;
         is_unopened
             || (is_retiring && volume.slow_to_open.lock().contains(&database))
-            || self.fault_of(&volume).is_some()
-            || self
-                .status_of(database)
-                .is_some_and(|it| it.disk_trouble.is_some())
+            || (is_seen && self.fault_for_copies(&volume).is_some())
+            || (self.status_of(database)).is_some_and(|it| it.disk_trouble.is_some())
     }
 
-    fn arriving(&self) -> Option<DatabaseId> {
-        let old = self.0.volumes.manifest.read().old_copies.clone();
-        (old.into_iter().map(|it| it.0)).find(|&it| !self.has_whole_copy(it))
+    async fn end_filling(&self, disk: DiskNumber) {
+        let host = self.clone();
+        let ending = move || {
+            host.0.volumes.change(|it| {
+                if it.disks[&disk].duty == Duty::Fill {
+                    it.set_duty(disk, Duty::Serve);
+                }
+            })
+        };
+        // After a failure the next round tries again.
+        _ = blocking(ending).await;
     }
 
     /// Those of the most crowded disk, if giving up one would make the two more even.

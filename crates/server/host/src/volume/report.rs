@@ -5,13 +5,18 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_replica::{RepairSettings, SpaceReport};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::inventory::Finding;
 use super::manifest::Duty;
+use super::presence::Presence;
 use super::{DiskNumber, FIRST_DISK, Volume};
 use crate::{CopyReport, Host, NodeReport};
 
 /// Longer than an active takes to hand over.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A disk that has failed to take a copy is offered none for this long.
+const REFUSED_COPY_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -19,7 +24,7 @@ pub struct DiskReport {
     pub path: String,
     pub state: DiskState,
     pub databases: Vec<DatabaseId>,
-    /// Those that have left, and whose files stay until their new copies are whole.
+    /// Those that have left, and whose files may still hold something that the database lacks.
     pub old_copies: Vec<DatabaseId>,
     /// The copy that is about to close, in order to leave.
     pub leaving: Option<DatabaseId>,
@@ -62,6 +67,13 @@ impl DiskReport {
     }
 }
 
+impl Volume {
+    pub(super) fn note_refused_copy(&self, how: &str) {
+        tracing::error!("disk {} failed to take a copy: {how}", self.number);
+        *self.refused_copy.lock() = Some((Instant::now(), how.to_owned()));
+    }
+}
+
 impl Host {
     pub fn disk_of(&self, database: DatabaseId) -> DiskNumber {
         self.0.volumes.of(database).number
@@ -97,12 +109,19 @@ impl Host {
         let describe = |&disk: &DiskNumber| {
             let volume = volumes.get(disk);
             let databases = Vec::from_iter(manifest.copies_on(disk));
-            let old = manifest.old_copies.iter().filter(|it| it.1 == disk);
-            let old_copies = Vec::from_iter(old.map(|it| it.0));
-            // A disk that has failed may never let its files be deleted.
+            let old_copies = Vec::from_iter(volumes.needed_old_copies(&volume));
+            // A disk that has failed may never let its files be read or deleted.
             let fault = self.fault_of(&volume);
-            let is_spare = |&id: &DatabaseId| fault.is_some() && self.has_whole_copy(id);
-            let is_empty = databases.is_empty() && old_copies.iter().all(is_spare);
+            let is_settled = |(id, finding)| match finding {
+                Finding::Spare => true,
+                Finding::Failing => self.has_whole_copy(id),
+                Finding::MayBeNeeded => fault.is_some() && self.has_whole_copy(id),
+            };
+            let has_entries = *volume.presence.borrow() == Presence::There
+                && !volume.set_aside.entries().is_empty();
+            let is_empty = databases.is_empty()
+                && volumes.old_copies(&volume).into_iter().all(is_settled)
+                && !has_entries;
             let state = match manifest.disks[&disk].duty {
                 Duty::Serve => DiskState::InUse,
                 Duty::Fill => DiskState::Filling,
@@ -110,7 +129,16 @@ impl Host {
                 Duty::Retire => DiskState::Retiring,
             };
             let is_busy = matches!(state, DiskState::Filling | DiskState::Retiring);
-            let obstacle = volume.obstacle.lock().clone();
+            let obstacle = volume
+                .obstacles
+                .lock()
+                .values()
+                .min()
+                .map(|it| it.1.clone());
+            let obstacle = obstacle.or_else(|| {
+                (has_entries && state == DiskState::Retiring)
+                    .then(|| "you to move the entries of its folder set-aside elsewhere".into())
+            });
             DiskReport {
                 disk,
                 path: volume.path.display().to_string(),
@@ -142,12 +170,20 @@ impl Host {
         })
     }
 
-    /// One copy that fails among others is no proof against the disk.
     pub(super) fn fault_of(&self, volume: &Volume) -> Option<String> {
+        self.fault_for_copies(volume).or_else(|| {
+            let (at, how) = volume.refused_copy.lock().clone()?;
+            (at.elapsed() < REFUSED_COPY_COUNTS_FOR)
+                .then(|| format!("it failed to take a copy: {how}"))
+        })
+    }
+
+    /// What harms the copies that it has. One copy that fails among others is no proof against the disk.
+    pub(super) fn fault_for_copies(&self, volume: &Volume) -> Option<String> {
         match volume.presence.borrow().clone() {
-            None => return Some("it has not answered yet".into()),
-            Some(Err(problem)) => return Some(problem),
-            Some(Ok(())) => {}
+            Presence::Unseen => return Some("it has not answered yet".into()),
+            Presence::Failing(problem) | Presence::Missing(problem) => return Some(problem),
+            Presence::There => {}
         }
         if volume.pacer.disk_keeps_lying(self.now().monotonic) {
             return Some("it keeps lying".into());

@@ -1,0 +1,181 @@
+//! Takes a working copy to another disk of its node, with its files. To the database this is a restart.
+//!
+//! 1. The files are duplicated while the copy serves, again and again, until little has changed.
+//! 2. The copy closes, at a time when the other two are whole. The last changes are duplicated.
+//! 3. The manifest names the new disk, and the copy opens there under the folder id that it had.
+//! 4. `disposal` deletes the old files.
+//!
+//! After any failure before step 3 the copy goes on where it was.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::departure::{Departure, Obstacle};
+use super::manifest::{Duty, Home};
+use super::mirror::{Mirror, MirrorError, Progress};
+use super::{DiskRefusal, Volume, blocking};
+use crate::Host;
+
+/// A round this short leaves little for the time in which the copy is closed.
+const FEW_PIECES: u64 = 1024;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The changes to the copy's files are tracked for as long as this lasts.
+pub(super) struct Copying {
+    host: Host,
+    database: DatabaseId,
+    from: Arc<Volume>,
+    to: Arc<Volume>,
+    /// Between two openings, files change without being tracked.
+    opening: u64,
+    progress: Arc<Progress>,
+}
+
+impl Host {
+    /// What it waits for is noted for the disk that is the `reason` for the move.
+    pub(super) async fn move_with_files(
+        &self,
+        database: DatabaseId,
+        to: Arc<Volume>,
+        reason: &Volume,
+    ) -> Result<(), Obstacle> {
+        let copying = Arc::new(Copying {
+            opening: self.opening_of(database).ok_or(MirrorError::Interrupted)?,
+            host: self.clone(),
+            from: self.0.volumes.of(database),
+            progress: Arc::default(),
+            database,
+            to,
+        });
+        copying.from.queue.changes.start(database);
+        let (mut mirror, mut last) = (copying.begin().await?, u64::MAX);
+        loop {
+            let pieces;
+            (mirror, pieces) = copying.catch_up(mirror, true).await?;
+            if (FEW_PIECES..std::mem::replace(&mut last, pieces)).contains(&pieces) {
+                continue;
+            }
+            let turn = self.take_turn_to_leave(database).await;
+            match self.prepare_to_close(database).await {
+                Ok(()) => {
+                    return turn
+                        .depart(Departure::WithFiles(copying, mirror.into()))
+                        .await;
+                }
+                Err(why) => reason.note_obstacle(database, Some(&why)),
+            }
+            drop(turn);
+            sleep(super::relocation::round_pause()).await;
+        }
+    }
+
+    fn opening_of(&self, database: DatabaseId) -> Option<u64> {
+        Some(self.0.copies.get(&database)?.change(None, |_| ())?.0)
+    }
+}
+
+impl Copying {
+    async fn begin(&self) -> Result<Mirror, Obstacle> {
+        let (host, database, progress) = (self.host.clone(), self.database, self.progress.clone());
+        let (from, to) = (self.from.clone(), self.to.clone());
+        self.on_disks(move || {
+            let volumes = &host.0.volumes;
+            let claim = (volumes.claim_folder(&to, database)).ok_or(MirrorError::Interrupted)?;
+            // So that whatever a failure or a crash leaves there is deleted.
+            let noting = volumes.change(|it| it.old_copies.insert((database, to.number)));
+            noting.map_err(DiskRefusal::from)?;
+            Ok(Mirror::begin(&from, claim, progress)?)
+        })
+        .await
+    }
+
+    async fn catch_up(&self, mut mirror: Mirror, serves: bool) -> Result<(Mirror, u64), Obstacle> {
+        if serves && !self.is_current() {
+            return Err(MirrorError::Interrupted.into());
+        }
+        let changes = self.from.queue.changes.take(self.database);
+        self.on_disks(move || {
+            let pieces = mirror.catch_up(changes, serves)?;
+            Ok((mirror, pieces))
+        })
+        .await
+    }
+
+    /// Whether the copy has stayed open since the tracking began.
+    pub fn is_current(&self) -> bool {
+        self.host.opening_of(self.database) == Some(self.opening)
+    }
+
+    /// The end of step 2, and step 3. The copy must be closed, with no request under way.
+    pub async fn finish(&self, mirror: Mirror) -> Result<(), Obstacle> {
+        let (mirror, _) = self.catch_up(mirror, false).await?;
+        let (host, from, to) = (self.host.clone(), self.from.clone(), self.to.clone());
+        let placing = self.on_disks(move || {
+            let claim = mirror.put_in_place()?;
+            let id_of = |it| (host.0.volumes.identify(it)).map_err(DiskRefusal::Unusable);
+            Ok((claim, id_of(&from)?.0 ^ id_of(&to)?.0))
+        });
+        let (claim, change_of_id) = placing.await?;
+        let (host, database) = (self.host.clone(), self.database);
+        let (from, disk) = (self.from.clone(), self.to.number);
+        let switching = blocking(move || {
+            let (volumes, _claim) = (&host.0.volumes, claim);
+            volumes.change(|manifest| {
+                let salt = manifest.homes[&database].salt ^ change_of_id;
+                from.leave(manifest, database, Home { disk, salt }, true);
+            })
+        });
+        switching.await.map_err(DiskRefusal::from)?;
+        self.host
+            .note_departure(database, &self.from, "with all its files");
+        Ok(())
+    }
+
+    /// Gives up if the move has lost its reason, or either disk fails or hangs.
+    async fn on_disks<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Obstacle> + Send + 'static,
+    ) -> Result<T, Obstacle> {
+        let (host, both) = (self.host.clone(), [self.from.clone(), self.to.clone()]);
+        let mut working = std::pin::pin!(blocking(move || {
+            for volume in &both {
+                (host.0.volumes.identify(volume)).map_err(DiskRefusal::Unusable)?;
+            }
+            work()
+        }));
+        let (mut steps, mut stepped_at) = (0, Instant::now());
+        while self.is_wanted() && stepped_at.elapsed() < STALL_TIMEOUT {
+            if let Ok(outcome) = timeout(LOOK_EVERY, &mut working).await {
+                if let Err(Obstacle::Copying(MirrorError::Target(why))) = &outcome {
+                    self.to.note_refused_copy(why);
+                }
+                return outcome;
+            } else if std::mem::replace(&mut steps, self.progress.steps.load(Relaxed)) != steps {
+                stepped_at = Instant::now();
+            }
+        }
+        // A hang of the old disk shows in the copy that runs there.
+        if self.is_wanted() && !self.host.is_broken(self.database) {
+            self.to.note_refused_copy("it hangs");
+        }
+        Err(MirrorError::Interrupted.into())
+    }
+
+    fn is_wanted(&self) -> bool {
+        let duties = [&self.from, &self.to].map(|it| self.host.0.volumes.duty(it.number));
+        matches!(duties, [_, Duty::Fill] | [Duty::Retire, Duty::Serve])
+            && ([&self.from, &self.to].iter()).all(|it| self.host.fault_of(it).is_none())
+    }
+}
+
+impl Drop for Copying {
+    fn drop(&mut self) {
+        self.progress.is_cancelled.store(true, Relaxed);
+        self.from.queue.changes.stop(self.database);
+    }
+}

@@ -1,0 +1,216 @@
+//! A duplicate of a copy's files in the folder `arriving` of another disk. Every call here blocks.
+//!
+//! Whatever is written there is synced, read back and compared. The duplicate takes a copy's place
+//! on that disk by one rename, so a crash leaves it there whole or not at all.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use candor_disk::{
+    BLOCK_BYTES, Buffer, DatabaseId, Disk, DiskError, FileDisk, FileId, FileKind, READ_ATTEMPTS,
+};
+use candor_store::PAGE_BYTES;
+use roaring::RoaringBitmap;
+use twox_hash::XxHash3_64;
+
+use super::Volume;
+use super::inventory::FolderClaim;
+use crate::disk::Changes;
+
+const FOLDER: &str = "arriving";
+const PIECES_A_WRITE: usize = 64;
+const WRITES_A_SYNC: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum MirrorError {
+    #[error("its files cannot be read: {0}")]
+    Source(String),
+    #[error("the new disk does not take its files: {0}")]
+    Target(String),
+    #[error("the copying of its files was interrupted, and begins again")]
+    Interrupted,
+}
+
+fn at_source(error: impl ToString) -> MirrorError {
+    MirrorError::Source(error.to_string())
+}
+
+fn at_target(error: impl ToString) -> MirrorError {
+    MirrorError::Target(error.to_string())
+}
+
+/// Lets a task watch, and stop, the thread that copies.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub steps: AtomicU64,
+    pub is_cancelled: AtomicBool,
+}
+
+pub(super) struct Mirror {
+    database: DatabaseId,
+    source: Arc<dyn Disk>,
+    target: FileDisk,
+    /// The files that have been copied from end to end.
+    copied: BTreeSet<FileKind>,
+    progress: Arc<Progress>,
+    claim: FolderClaim,
+}
+
+impl Mirror {
+    pub fn begin(
+        source: &Volume,
+        claim: FolderClaim,
+        progress: Arc<Progress>,
+    ) -> Result<Self, MirrorError> {
+        discard(&claim).map_err(at_target)?;
+        Ok(Self {
+            database: claim.database,
+            source: source.disk(),
+            target: FileDisk::in_existing(&claim.volume.path.join(FOLDER)),
+            copied: BTreeSet::new(),
+            progress,
+            claim,
+        })
+    }
+
+    /// Copies the `changes`, and each file that is new. Returns how many pieces that was.
+    /// While the copy `is_serving`, it leaves the disks idle for half of the time.
+    pub fn catch_up(&mut self, mut changes: Changes, is_serving: bool) -> Result<u64, MirrorError> {
+        let database = self.database;
+        let segments = self.source.segments(database).map_err(at_source)?;
+        let segments = segments.into_iter().map(FileKind::Segment);
+        let kinds = BTreeSet::from_iter(FileKind::ALL.into_iter().chain(segments));
+        for kind in self.copied.clone() {
+            if !kinds.contains(&kind) || changes.get(&kind).is_some_and(|it| it.was_removed) {
+                (self.target.remove(FileId { database, kind })).map_err(at_target)?;
+                self.target.release(database);
+                self.copied.remove(&kind);
+            }
+        }
+        let mut count = 0;
+        for kind in kinds {
+            let file = FileId { database, kind };
+            let mut pieces = changes.remove(&kind).unwrap_or_default().pieces;
+            if self.copied.insert(kind) {
+                let length = self.source.length(file).map_err(at_source)?;
+                pieces.insert_range(0..length.div_ceil(PAGE_BYTES as u64) as u32);
+            }
+            count += pieces.len();
+            for runs in runs_of(&pieces).chunks(WRITES_A_SYNC) {
+                self.copy_runs(file, runs, is_serving)?;
+            }
+        }
+        Ok(count)
+    }
+
+    fn copy_runs(
+        &self,
+        file: FileId,
+        runs: &[(u64, usize)],
+        rests: bool,
+    ) -> Result<(), MirrorError> {
+        let mut written = Vec::new();
+        for &(offset, count) in runs {
+            self.step()?;
+            let began = Instant::now();
+            let (mut pieces, present) =
+                read(&*self.source, file, offset, count).map_err(at_source)?;
+            pieces.truncate(present.div_ceil(PAGE_BYTES));
+            let checksums = checksums_of(&pieces);
+            let Some(last) = pieces.last_mut() else {
+                continue;
+            };
+            // The file must not get longer than it is.
+            let last_bytes = (present - 1) % PAGE_BYTES + 1;
+            *last = Buffer::padded(&last[..last_bytes.next_multiple_of(BLOCK_BYTES)]);
+            let pieces = Vec::from_iter(pieces.into_iter().map(Arc::new));
+            (self.target.write(file, offset, &pieces)).map_err(at_target)?;
+            written.push((offset, checksums));
+            if rests {
+                std::thread::sleep(began.elapsed());
+            }
+        }
+        self.target.sync(file).map_err(at_target)?;
+        for (offset, checksums) in written {
+            self.step()?;
+            let (pieces, _) =
+                read(&self.target, file, offset, checksums.len()).map_err(at_target)?;
+            if checksums_of(&pieces) != checksums {
+                return Err(at_target(format!(
+                    "it has lost a write to {file} at byte {offset}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&self) -> Result<(), MirrorError> {
+        self.progress.steps.fetch_add(1, Relaxed);
+        match self.progress.is_cancelled.load(Relaxed) {
+            true => Err(MirrorError::Interrupted),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives the duplicate a copy's name. The copy must be closed, and all its changes caught up with.
+    pub fn put_in_place(self) -> Result<FolderClaim, MirrorError> {
+        self.step()?;
+        drop(self.target);
+        let volume = &self.claim.volume;
+        fs::rename(
+            folder_of(&self.claim),
+            volume.folders.of_copy(self.database),
+        )
+        .and_then(|()| File::open(&volume.path)?.sync_all())
+        .map_err(at_target)?;
+        _ = fs::remove_dir(volume.path.join(FOLDER));
+        Ok(self.claim)
+    }
+}
+
+/// Removes a duplicate that was never put in place. No commit has relied on it.
+pub(super) fn discard(claim: &FolderClaim) -> io::Result<()> {
+    match fs::remove_dir_all(folder_of(claim)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+fn folder_of(claim: &FolderClaim) -> PathBuf {
+    (claim.volume.path).join(format!("{FOLDER}/db{}", claim.database))
+}
+
+fn read(
+    disk: &dyn Disk,
+    file: FileId,
+    offset: u64,
+    count: usize,
+) -> Result<(Vec<Buffer>, usize), DiskError> {
+    let read = || disk.read_new(file, offset, count, PAGE_BYTES);
+    (1..READ_ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()))
+}
+
+fn checksums_of(pieces: &[Buffer]) -> Vec<u64> {
+    pieces.iter().map(|it| XxHash3_64::oneshot(it)).collect()
+}
+
+/// Adjacent pieces, each run as its offset and their number.
+fn runs_of(pieces: &RoaringBitmap) -> Vec<(u64, usize)> {
+    let mut runs = Vec::<(u64, usize)>::new();
+    for offset in pieces.iter().map(|it| u64::from(it) * PAGE_BYTES as u64) {
+        match runs.last_mut() {
+            Some((start, count))
+                if *count < PIECES_A_WRITE && *start + (*count * PAGE_BYTES) as u64 == offset =>
+            {
+                *count += 1
+            }
+            _ => runs.push((offset, 1)),
+        }
+    }
+    runs
+}
