@@ -75,6 +75,48 @@ class Console(Watching, ClusterCase):
         self.assertEqual(self.browser.run("return sessionStorage.length"), 0)
 
 
+class Honesty(Watching, ClusterCase):
+    def test_the_next_token_sees_nothing_of_a_revoked_one(self):
+        self.start(databases=1, users=1).wait_healthy()
+        node = self.cluster.nodes[0]
+        tokens = [node.admin("POST", "/v1/tokens", {"name": it, "role": it}) for it in ("helpdesk", "read-only")]
+        self.open_console(node)
+        self.browser.enter("#token", f"“{tokens[0]['token']}”")
+        self.see("#refusal", "quotes")
+        self.browser.enter("#token", tokens[0]["token"])
+        self.browser.click("[href='#account']")
+        self.browser.enter("#address", address(0))
+        self.see("#user", address(0))
+        self.browser.click("[href='#fleet']")
+        node.admin("DELETE", "/v1/tokens/helpdesk")
+        self.see("#refusal", "does not take that token")
+        left = self.browser.run("return document.body.textContent + document.getElementById('address').value")
+        self.assertFalse(address(0) in left or "online" in left, left)
+
+    def test_it_shows_holds_and_aliases_and_no_verdict_that_it_cannot_renew(self):
+        self.start(databases=1, users=1).wait_healthy()
+        node = self.cluster.nodes[0]
+        node.admin("PUT", f"/v1/users/{address(0)}/hold")
+        node.admin("PUT", "/v1/aliases/sales@example.test", {"account": address(0)})
+        wait_until(lambda: node.admin("GET", f"/v1/users/{address(0)}/history?contains=LEGAL")["events"], "the event")
+        self.open_console(node)
+        self.browser.open(f"http://{node.entry['admin']}/console/")
+        self.browser.enter("#token", node.token)
+        self.see("#verdict", "Mail flows")
+        self.browser.click("[href='#account']")
+        for typed, place, words in [
+            (address(0), "#restrictions", "legal hold"),
+            ("sales@example.test", "#restrictions", address(0)),
+            ("..", "#user", "name@domain"),
+        ]:
+            self.browser.enter("#address", typed)
+            self.see(place, words)
+        self.assertEqual(self.browser.run("return document.title"), "Candor")
+        self.browser.click("[href='#fleet']")
+        self.cluster.nodes[2].kill()
+        self.see("#facts", "on the nodes that answer")
+
+
 class LyingDisks(Watching, LyingCase):
     def test_a_storm_shows_on_its_node_until_it_is_repaired(self):
         liar, watcher = self.cluster.nodes[1:]

@@ -140,7 +140,7 @@ impl Command {
             Self::Verify { from: None, .. } => {
                 let client = target.client()?;
                 let status: ClusterStatus = client.read(&["status"], &()).await?;
-                for id in status.databases.iter().map(|database| database.id) {
+                for id in status.all_databases()? {
                     let path = ["databases", &id.to_string(), "archive", "verify"];
                     damaged += u64::from(!tell(id, &client.run_chore(&path).await?));
                 }

@@ -118,8 +118,12 @@ impl Order {
 
     pub async fn rebalance(self) -> anyhow::Result<()> {
         let report = |fleet: &FleetStatus| {
-            let is_missed = |it: &&NodeLoad| !it.up && it.copies > 0;
+            let is_missed = |it: &&NodeLoad| !it.up && (it.copies > 0 || !it.draining);
             Ok(match fleet.nodes.iter().find(is_missed) {
+                Some(node) if !fleet.rebalancing && node.copies == 0 => bail!(
+                    "rebalancing has ended without node {}, which is down. Run it again once that is back",
+                    node.id
+                ),
                 _ if !fleet.rebalancing => None,
                 Some(node) => Some(format!("It waits for node {}, which is down.", node.id)),
                 None => Some(progress(fleet, None)),

@@ -46,7 +46,10 @@ struct Outcome {
 /// No databases means all of them.
 pub async fn run(client: &Client, databases: &[u32], json: bool) -> anyhow::Result<()> {
     let status: ClusterStatus = client.read(&["status"], &()).await?;
-    let mut chosen: Vec<_> = status.databases.iter().map(|it| it.id).collect();
+    let mut chosen = match databases {
+        [] => status.all_databases()?,
+        _ => status.databases.iter().map(|it| it.id).collect(),
+    };
     if let Some(id) = (databases.iter()).find(|&&id| !chosen.contains(&DatabaseId(id))) {
         bail!("there is no database {id}");
     }

@@ -101,7 +101,7 @@ pub fn plan(fleet: &Fleet, policy: &Policy) -> Plan {
 pub(crate) struct Planner<'a> {
     pub tally: Tally<'a>,
     pub plan: Plan,
-    policy: Policy,
+    pub policy: Policy,
     is_mass_failure: bool,
     pub in_motion: u32,
     sending: BTreeMap<Option<NodeId>, u32>,

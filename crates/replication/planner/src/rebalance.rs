@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use candor_disk::DatabaseId;
 
+use crate::Node;
 use crate::actives::even_out;
 use crate::plan::{Planner, Reason};
 
@@ -37,7 +38,14 @@ pub(crate) fn plan(planner: &mut Planner) {
     }
     if planner.in_motion == 0 {
         even_out_actives(planner);
-        planner.plan.is_balanced = planner.plan.prefer.is_empty();
+        // A node that is unwell for a moment is still to get its share.
+        let is_awaited = |node: &Node| {
+            !node.takes_copies()
+                && !node.is_draining
+                && !node.has_been_unwell_for(planner.policy.rebuild_after)
+        };
+        planner.plan.is_balanced = planner.plan.prefer.is_empty()
+            && !(fleet.is_rebalancing && fleet.nodes.iter().any(is_awaited));
     }
 }
 

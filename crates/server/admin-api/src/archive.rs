@@ -113,7 +113,7 @@ pub(super) async fn resume(State(admin): Shared) -> Result<Json<TakenOver>, ApiE
         })
         .await
     };
-    let counts = stream::iter(host.layout().database_ids()).map(clear);
+    let counts = stream::iter(admin.all_databases().await?).map(clear);
     // One database that is offline must not keep the others from going on.
     let counts: Vec<_> = counts.buffer_unordered(DATABASES_AT_ONCE).collect().await;
     done.objects_set_aside = counts.into_iter().sum::<Result<_, _>>()?;
@@ -146,7 +146,7 @@ fn may_pass(error: &ArchiveError) -> bool {
 pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
     let host = admin.host();
     host.archive().ok_or(ApiError::NoArchive)?;
-    let flushes = stream::iter(host.layout().database_ids())
+    let flushes = stream::iter(admin.all_databases().await?)
         .map(|id| async move { flush_one(host, id).await.map(drop) });
     let () = (flushes.buffer_unordered(DATABASES_AT_ONCE).try_collect()).await?;
     Ok(Json(

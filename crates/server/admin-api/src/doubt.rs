@@ -26,9 +26,9 @@ pub struct AccountsInDoubt {
     pub unknown: Vec<DatabaseId>,
 }
 
-pub(super) async fn list(State(admin): Shared) -> Json<AccountsInDoubt> {
-    let all = admin.host().layout().database_ids().collect();
-    Json(ask(admin.host(), all, ANSWER_TIMEOUT).await)
+pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, ApiError> {
+    let all = admin.all_databases().await?;
+    Ok(Json(ask(admin.host(), all, ANSWER_TIMEOUT).await))
 }
 
 pub(super) async fn ask(

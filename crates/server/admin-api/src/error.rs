@@ -54,6 +54,10 @@ pub enum ApiError {
     BadPassword(#[from] BadPassword),
     #[error("there is no database {0}")]
     NoSuchDatabase(u32),
+    #[error(transparent)]
+    MayLackDatabases(#[from] crate::status::MayLackDatabases),
+    #[error("node {0} has not yet heard where every database's copies are; try again")]
+    LacksRecords(NodeId),
     #[error("there is no node {0}")]
     NoSuchNode(NodeId),
     #[error(transparent)]
@@ -167,6 +171,8 @@ impl IntoResponse for ApiError {
                 StatusCode::BAD_REQUEST
             }
             Self::Offline(_)
+            | Self::LacksRecords(_)
+            | Self::MayLackDatabases(_)
             | Self::CheckpointFailed(_)
             | Self::SwitchoverUnfinished(_)
             | Self::PreferenceUnrecorded(_)

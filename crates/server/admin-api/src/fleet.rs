@@ -1,19 +1,24 @@
 //! Drains, rebalancing, their progress, and whether a node may be stopped.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
-use candor_planner::{check_drain, stop_risks};
+use candor_planner::check_drain;
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use super::status::MoveStatus;
 use super::{Admin, ApiError, Shared};
 use crate::overseer::Observation;
+
+const RECORDS_TIMEOUT: Duration = Duration::from_secs(5);
+const RECORDS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub struct FleetStatus {
@@ -68,6 +73,14 @@ type Answer<T> = Result<Json<T>, ApiError>;
 
 pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     let orders = admin.coordinator.orders().await?;
+    // Else a node that got its copies by moves would pass for drained.
+    let (host, databases) = (admin.host(), admin.all_databases().await?);
+    let has_records = async {
+        while databases.iter().any(|&id| host.assignment(id).is_none()) {
+            sleep(RECORDS_POLL_INTERVAL).await;
+        }
+    };
+    (timeout(RECORDS_TIMEOUT, has_records).await).map_err(|_| ApiError::LacksRecords(host.me()))?;
     let planner = admin.coordinator.planner_lease().await?.map(|it| it.holder);
     let Observation {
         fleet,
@@ -170,32 +183,4 @@ pub(super) async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<O
         Ok::<_, ApiError>(())
     };
     Ok(Json(give_order(&admin, change).await?))
-}
-
-pub(super) async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopVerdict> {
-    let node = admin.node(id)?;
-    let fleet = admin.overseer.observe(Orders::default()).await.fleet;
-    let risks = stop_risks(&fleet, node);
-    let mut reasons: Vec<_> = risks.iter().map(ToString::to_string).collect();
-    let obstacles = admin.overseer.obstacles_without(node, &fleet);
-    let (obstacles, generation) = tokio::join!(obstacles, admin.coordinator.generation());
-    reasons.extend(obstacles);
-    for (id, database) in (0..).map(DatabaseId).zip(&fleet.databases) {
-        let record = admin.host().assignment(id);
-        let is_doubted = |&generation| record.is_some_and(|it| it.as_of(generation).doubted);
-        if database.copies.contains(&node) && generation.as_ref().is_ok_and(is_doubted) {
-            reasons.push(format!(
-                "database {id} could not fail over until its active has written its record to the coordinator"
-            ));
-        }
-    }
-    let problem = match generation {
-        Ok(_) => admin.coordinator.write_problem(),
-        Err(error) => Some(error.to_string()),
-    };
-    if fleet.databases.iter().any(|it| it.copies.contains(&node)) {
-        reasons.extend(problem.map(|it| format!("no database could fail over: {it}")));
-    }
-    let safe = reasons.is_empty();
-    Ok(Json(StopVerdict { safe, reasons }))
 }

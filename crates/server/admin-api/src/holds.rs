@@ -136,8 +136,9 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> 
             .is_some()
     };
     let (host, was_growing, mut all) = (admin.host(), is_growing(), Holds::default());
-    let databases = stream::iter(Vec::from_iter(host.layout().database_ids()));
-    let asking = databases.map(|id| async move { (id, holds_in(host, id).await) });
+    let databases = admin.all_databases().await?;
+    let asking =
+        stream::iter(databases.clone()).map(|id| async move { (id, holds_in(host, id).await) });
     let mut answers = asking.buffered(DATABASES_AT_ONCE);
     while let Some((id, holds)) = answers.next().await {
         match holds {

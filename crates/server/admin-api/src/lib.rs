@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod archive;
+mod catching_up;
 pub mod chores;
 mod connection;
 mod console;
@@ -36,6 +37,7 @@ pub mod scripts;
 mod shared_answer;
 pub mod status;
 mod status_parts;
+mod stopping;
 pub mod switchover;
 pub mod test_users;
 pub mod tokens;
@@ -47,6 +49,7 @@ pub mod users;
 pub mod words;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use candor_cluster::Coordinator;
@@ -104,7 +107,7 @@ impl Admin {
     }
 
     async fn status(&self) -> ClusterStatus {
-        self.conclude(&Survey::take(self.host(), &self.host().nodes()).await)
+        self.conclude(&self.survey(Duration::MAX).await)
     }
 
     fn conclude(&self, survey: &Survey) -> ClusterStatus {
@@ -133,6 +136,7 @@ impl Admin {
                 })
                 .collect(),
             databases: databases.collect(),
+            may_lack_databases: self.may_lack_databases(survey),
             archive: None,
         }
     }

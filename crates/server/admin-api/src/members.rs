@@ -16,7 +16,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::{ApiError, Shared};
+use super::{Admin, ApiError, Shared};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
@@ -49,9 +49,10 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
     // First, so that any connection which this takes is older than the answers.
-    admin.coordinator.orders().await?;
+    overseer.learn(&admin.coordinator.orders().await?.members);
     let host = admin.host();
     let told = host.highest_node_number().await;
+    let moved = moved_away_from(&admin, &member).await?;
     let link_key = LinkKey::generate();
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
@@ -64,7 +65,7 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             let why = "every node has a rack, so this one needs one too";
             return Err(ApiError::Misplaced(why.into()));
         }
-        id = match present.find(|(_, it)| it.peer == member.peer) {
+        id = match present.find(|(id, it)| it.peer == member.peer && !moved.contains(id)) {
             Some((&id, it)) if *it == member && orders.members.added.contains_key(&id) => id,
             Some((id, _)) => {
                 let why = format!("node {id} has the address {}", member.peer);
@@ -114,6 +115,26 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
         link_key: (link_public_keys.contains(&link_key.public(id))).then_some(link_key),
         link_public_keys,
     }))
+}
+
+/// The nodes that were added at this address, and that the coordinator now knows at another.
+async fn moved_away_from(admin: &Admin, member: &Member) -> Result<Vec<NodeId>, ApiError> {
+    let mut moved = Vec::new();
+    for (id, known) in admin.overseer.members() {
+        if known.peer == member.peer
+            && admin.host().nodes().contains(&id)
+            && let Some(recorded) = admin.coordinator.later_address_of(id).await?
+        {
+            let mut addresses = tokio::net::lookup_host(&member.peer).await.map_err(|it| {
+                ApiError::Misplaced(format!(
+                    "node {id} may have the address {}: {it}",
+                    member.peer
+                ))
+            })?;
+            moved.extend(addresses.all(|it| it != recorded).then_some(id));
+        }
+    }
+    Ok(moved)
 }
 
 fn random_skip() -> u32 {

@@ -52,9 +52,12 @@ pub struct Page {
     pub reason: String,
 }
 
-pub async fn show(State(admin): Shared) -> Json<Quarantine> {
-    let survey = Survey::take(admin.host(), &admin.host().nodes()).await;
-    Json(Quarantine::of(&survey, admin.host()))
+pub async fn show(State(admin): Shared) -> Result<Json<Quarantine>, ApiError> {
+    let survey = admin.survey(std::time::Duration::MAX).await;
+    if admin.may_lack_databases(&survey) {
+        return Err(crate::status::MayLackDatabases(admin.host().me()).into());
+    }
+    Ok(Json(Quarantine::of(&survey, admin.host())))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -160,14 +160,6 @@ impl Membership {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.added.is_empty()
-            && self.added_databases.is_empty()
-            && self.removed.is_empty()
-            && self.default_folders.is_none()
-            && self.drain_changes.is_empty()
-            && self.expiry.is_none()
-            && !self.has_had_holds
-            && self.named_tokens.is_empty()
-            && self.rebalance_changes.is_none()
+        *self == Self::default()
     }
 }

@@ -161,7 +161,7 @@ impl Config {
     pub(super) fn parse(text: &str, file: &Path) -> Result<Self, ConfigError> {
         let document = toml::from_str::<Document>(text).map_err(|error| Mistake {
             place: error.span().unwrap_or_default(),
-            problem: error.message().to_owned(),
+            problem: without_value(error.message()),
         });
         let config = document.and_then(|document| document.check(file));
         config.map_err(|Mistake { place, problem }| {
@@ -172,6 +172,22 @@ impl Config {
                 problem,
             }
         })
+    }
+}
+
+/// The parser quotes a value of the wrong type, and that may be a secret.
+fn without_value(message: &str) -> String {
+    let parts = message.strip_prefix("invalid type: ");
+    match parts.and_then(|it| it.rsplit_once(", expected ")) {
+        Some((found, expected)) => {
+            let kind = found
+                .split(['"', '`'])
+                .next()
+                .unwrap_or_default()
+                .trim_end();
+            format!("invalid type: {kind}, expected {expected}")
+        }
+        None => message.to_owned(),
     }
 }
 

@@ -26,8 +26,9 @@ pub(crate) struct KnownNodes {
 /// While the coordinator cannot tell of removals, the peers are asked in turn. Their word ends
 /// links, but is not saved: it lasts as long as this process.
 pub(crate) async fn ask_about_removals(host: Host) {
-    confirm_members(&host).await;
     for turn in 0.. {
+        // Each time, since a node that knew of three may have heard of a fourth.
+        confirm_members(&host).await;
         candor_cluster::sleep_aligned(ASK_EVERY).await;
         if host.0.coordinator.is_reachable() {
             continue;

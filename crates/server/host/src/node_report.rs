@@ -40,6 +40,17 @@ pub enum CopyReport {
 }
 
 impl Host {
+    /// Those that were caught again and again, last within a day, even if they have been forgiven since.
+    pub fn disks_that_kept_lying(&self) -> Vec<crate::DiskNumber> {
+        let (mut all, now) = (self.0.volumes.all(), self.now().monotonic);
+        all.retain(|it| {
+            it.pacer
+                .lies(now)
+                .is_some_and(|it| it.is_beyond_tolerance())
+        });
+        all.iter().map(|it| it.number).collect()
+    }
+
     /// See [`Database::accounts_to_pack`].
     pub fn accounts_to_pack(&self) -> BTreeMap<DatabaseId, u64> {
         (self.0.copies.iter())

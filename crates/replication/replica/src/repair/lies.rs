@@ -23,9 +23,12 @@ pub struct LyingSpell {
 }
 
 impl LyingSpell {
-    fn is_held_against_disk(self) -> bool {
+    pub fn is_beyond_tolerance(self) -> bool {
         self.episodes > EPISODES_TOLERATED
-            && self.since_last_episode < self.length.max(MIN_TIME_TO_FORGIVE)
+    }
+
+    fn is_held_against_disk(self) -> bool {
+        self.is_beyond_tolerance() && self.since_last_episode < self.length.max(MIN_TIME_TO_FORGIVE)
     }
 }
 

@@ -8,10 +8,25 @@ export function account(user) {
   if (!user.available) return [...place, fact("State", "its database does not answer")];
   return [
     ...place,
-    fact("State", user.suspended ? "suspended" : "active"),
+    fact("Logins", user.suspended ? "suspended" : "active"),
     fact("Messages", number(user.messages)),
     fact("Size", size(user.bytes)),
     fact("Quota", user.quota_bytes === null ? "none" : size(user.quota_bytes)),
+  ];
+}
+
+/**
+ * @param {import("./api.js").User} user
+ * @param {import("./api.js").Quarantine | undefined} lost
+ * @param {boolean} isHeld
+ */
+export function restrictions(user, lost, isHeld) {
+  const entry = lost?.mailboxes.find((it) => it.address === (user.first_address ?? user.address));
+  const isListWhole = lost && lost.mailboxes.length >= lost.mailbox_count;
+  return [
+    entry && warning(`It is in quarantine: ${entry.reason}`),
+    !entry && !isListWhole && warning("Whether it is in quarantine is not known. See `candor status`."),
+    isHeld && warning("It is under a legal hold."),
   ];
 }
 

@@ -15,13 +15,13 @@
  * @property {{total: number, online: number, healthy: number}} databases
  * @property {string} coordinator
  * @property {number} problem_count
- * @property {{kind: string, severity: string, text: string}[]} problems
+ * @property {{kind: string, severity: string, node: ?number, text: string}[]} problems
  * @property {Member[]} nodes
  * @property {Move[]} moves
  * @property {boolean} rebalancing
  * @property {{level: number, under_way: boolean}} upgrade
  * @property {?{to: number}} growth
- * @property {?{lag_ms: ?number}} archive
+ * @property {?{lag_ms: ?number, databases_behind: number}} archive
  *
  * @typedef {{count: number, failed: number, p50_ms: number, p99_ms: number}} Timing
  * @typedef {{operations: (Timing & {operation: string})[], nodes: (Timing & {node: number})[],
@@ -29,9 +29,9 @@
  * @typedef {{mailbox_count: number, mailboxes: {address: string, database: number, reason: string}[]}} Quarantine
  * @typedef {{time: string, node: number, database: number, page: ?number, file: string, kind: string,
  *   source: ?string, took_ms: number, detail: ?string}} Incident
- * @typedef {{incidents: Incident[], unanswered: number[]}} Incidents
+ * @typedef {{incidents: Incident[], more: boolean, unanswered: number[]}} Incidents
  * @typedef {{address: string, database: number, available: boolean, messages: ?number, bytes: ?number,
- *   suspended: ?boolean, quota_bytes: ?number}} User
+ *   suspended: ?boolean, quota_bytes: ?number, first_address?: string}} User
  * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
  *   & Record<string, unknown>} AccountEvent
  * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,
@@ -55,10 +55,11 @@ export const token = {
 export async function ask(path) {
   const timeout = new AbortController();
   setTimeout(() => timeout.abort(new Error("the node does not answer")), TIMEOUT_MS);
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+  const used = sessionStorage.getItem(TOKEN_KEY);
+  const headers = { Authorization: `Bearer ${used}` };
   const answer = await fetch(`v1/${path}`, { headers, signal: timeout.signal, cache: "no-store" });
   if (answer.ok) return answer.json();
-  if (answer.status === 401) dispatchEvent(new Event("refused"));
+  if (answer.status === 401 && used === sessionStorage.getItem(TOKEN_KEY)) dispatchEvent(new Event("refused"));
   const { error } = await answer.json().catch(() => ({}));
   throw new Error(error ?? `HTTP ${answer.status}`);
 }

@@ -1,6 +1,6 @@
 // The fleet's page, and the list of the disks' faults.
 
-import { aside, element, fact, missing, moment, number, show, size, table } from "./view.js";
+import { aside, element, fact, missing, moment, number, show, size, table, warning } from "./view.js";
 
 /** @typedef {import("./api.js").Overview} Overview */
 /** @typedef {import("./api.js").Member} Member */
@@ -38,25 +38,31 @@ function facts({ databases, nodes, upgrade, archive, growth, coordinator }) {
   const versions = [...new Set(nodes.flatMap((it) => it.version ?? []))].join(", ");
   const online = `${number(databases.online)} of ${number(databases.total)} online`;
   const lag = typeof archive?.lag_ms === "number" ? `${number(archive.lag_ms / 1000)} s behind` : "unknown";
+  const behind = archive?.databases_behind && `not up to date for ${number(archive.databases_behind)} databases`;
+  const scope = nodes.some((it) => it.state === "down") ? " on the nodes that answer" : "";
   return [
     fact("Databases", `${online}, ${number(databases.healthy)} healthy`),
     growth && fact("Growing to", `${number(growth.to)} databases`),
-    fact("Lying disks", liars.join("; ") || "none"),
-    fact("Damaged pages", `${total("pages_pending")} to repair, ${total("pages_repaired")} repaired`),
+    fact(`Disks that keep lying${scope}`, liars.join("; ") || "none"),
+    fact(
+      `Damaged pages${scope}, since each node's start`,
+      `${total("pages_pending")} to repair, ${total("pages_repaired")} repaired`,
+    ),
     fact(upgrade.under_way ? "Upgrade under way" : "Release", `${versions}, level ${upgrade.level}`),
-    fact("Archive", archive ? lag : "none"),
+    fact("Archive", archive ? behind || lag : "none"),
     fact("Coordinator", coordinator.replace("_", "-")),
   ];
 }
 
 /** @param {Overview} fleet */
-function showNodes({ nodes }) {
+function showNodes({ nodes, problems }) {
   // Without racks, each node counts as one of its own.
   const rackOf = (/** @type {Member} */ { id, rack }) => (rack && rack !== `node ${id}` ? rack : "");
   const names = [...new Set(nodes.map(rackOf))];
   names.sort(new Intl.Collator("en", { numeric: true }).compare);
+  const troubled = new Set(problems.filter((it) => it.severity !== "note").map((it) => it.node));
   const racks = names.map((name) => {
-    const tiles = nodes.filter((it) => rackOf(it) === name).map(tile);
+    const tiles = nodes.filter((it) => rackOf(it) === name).map((it) => tile(it, troubled.has(it.id)));
     return element("div", "rack", element("span", "", name || "no rack"), element("div", "", ...tiles));
   });
   show("racks", ...racks);
@@ -70,9 +76,9 @@ function condition({ state, disks, pages_pending }) {
   return state === "up" && pages_pending > 0 ? "repairing" : state;
 }
 
-/** @param {Member} node */
-function tile(node) {
-  const state = condition(node);
+/** @type {(node: Member, hasProblem: boolean) => HTMLElement} */
+function tile(node, hasProblem) {
+  const state = hasProblem && condition(node) === "up" ? "attention" : condition(node);
   const made = element("button", `marked ${state}`, element("strong", "", node.id), state !== "up" && ` ${state}`);
   made.dataset.node = String(node.id);
   made.ariaPressed = String(node.id === chosenNode);
@@ -126,12 +132,17 @@ export function quarantine({ mailboxes, mailbox_count }) {
 }
 
 /** @param {import("./api.js").Incidents} found */
-export function incidents({ incidents, unanswered }) {
+export function incidents({ incidents, more, unanswered }) {
   const rows = incidents.map((it) => {
     const isPage = typeof it.page === "number";
     const repair = it.source ? `from ${it.source}, in ${number(it.took_ms)} ms` : isPage && "NO SOURCE";
     return [moment(it.time), it.node, it.database, isPage ? `page ${it.page}` : it.file, it.kind, it.detail ?? repair];
   });
   const heads = ["Time (UTC)", "Node", "Database", "Place", "Kind", "Repair"];
-  return [missing(unanswered), rows.length > 0 ? table(heads, rows) : aside("No faults are on record.")];
+  const scope = unanswered.length > 0 ? " on the other nodes" : "";
+  return [
+    missing(unanswered),
+    more && warning("There are older faults, perhaps of other disks. See `candor incidents --limit`."),
+    rows.length > 0 ? table(heads, rows) : aside(`No faults are on record${scope}.`),
+  ];
 }

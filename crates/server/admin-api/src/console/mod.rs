@@ -4,6 +4,7 @@ use axum::Router;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
+use axum::response::Redirect;
 use axum::routing::get;
 
 /// Nothing comes from elsewhere, and the browser refuses to take any string for markup.
@@ -28,7 +29,7 @@ const FILES: [(&str, &str, &str); 7] = [
 ];
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let mut router = Router::new();
+    let mut router = Router::new().route("/console/", get(Redirect::temporary("../console")));
     for (path, kind, text) in FILES {
         let headers = [
             (CONTENT_TYPE, format!("text/{kind}; charset=utf-8")),

@@ -73,7 +73,10 @@ pub(crate) async fn of_account(
     let (mut page, deletions) =
         tokio::join!(admin.events.search(search), admin.events.search(deletions));
     // A node that was down may not have erased them yet.
-    if let Some(deletion) = deletions.events.iter().find(|it| it["outcome"] == "ok")
+    if let Some(deletion) = deletions
+        .events
+        .iter()
+        .find(|it| it["outcome"] == "ok" && it["action"] == DELETION)
         && let Ok(deleted) = Timestamp::deserialize(&deletion["time"])
     {
         page.events.retain(|it| {

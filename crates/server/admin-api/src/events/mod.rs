@@ -2,6 +2,7 @@
 
 mod erasures;
 pub mod history;
+mod knowledge;
 mod last_logins;
 mod revocations;
 pub mod timings;
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use candor_disk::DatabaseId;
 use candor_events::timings::{Operation, Recent};
 use candor_host::Host;
 use candor_recorder::Recorder;
@@ -54,6 +56,8 @@ enum Question {
     SaveRevocations(Vec<String>),
     Revocations,
     Troubles,
+    AddedDatabases,
+    Records(Vec<DatabaseId>),
 }
 
 impl Events {
@@ -110,6 +114,10 @@ impl Events {
             }
             Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
+            Question::AddedDatabases => {
+                serde_json::to_vec(&self.overseer.membership().added_databases)
+            }
+            Question::Records(databases) => serde_json::to_vec(&self.own_records(databases)),
         };
         answer.ok()
     }

@@ -15,6 +15,8 @@ pub struct NodeTroubles {
     pub lacks_coordinator: bool,
     /// Those whose retiring or filling does not get on.
     pub stuck_disks: Vec<DiskNumber>,
+    /// See `Host::disks_that_kept_lying`.
+    pub disks_that_kept_lying: Vec<DiskNumber>,
 }
 
 impl Events {
@@ -22,6 +24,7 @@ impl Events {
         NodeTroubles {
             lacks_coordinator: !self.overseer.reaches_coordinator(),
             stuck_disks: self.host.stuck_disks(),
+            disks_that_kept_lying: self.host.disks_that_kept_lying(),
         }
     }
 

@@ -77,6 +77,9 @@ pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<P
             "The coordinator does not answer {nodes}, so no copy there can take over."
         ));
     }
+    if let Err(why) = status.all_databases() {
+        texts.push(format!("Warning: {why}."));
+    }
     let of_coordinator = |text| Problem::new(Attention, ProblemKind::Coordinator, text);
     let mut problems = Vec::from_iter(texts.into_iter().map(of_coordinator));
     if let Some(GrowthOverview {

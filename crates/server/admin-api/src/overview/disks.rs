@@ -8,7 +8,7 @@ use candor_replica::Fullness;
 use serde::{Deserialize, Serialize};
 
 use super::Severity::{Attention, Critical, Note};
-use super::{Problem, ProblemKind};
+use super::{NodeRow, Problem, ProblemKind};
 use crate::events::troubles::NodeTroubles;
 use crate::status::{CopySummary, DatabaseStatus, NodeStatus};
 use crate::words::count;
@@ -90,6 +90,31 @@ pub(super) fn rows(
         }
     };
     node.disks.iter().map(Some).chain(only).map(row).collect()
+}
+
+/// A disk without copies cannot lie, and so cannot show that it has stopped.
+pub(super) fn name_emptied_liars(
+    troubles: &BTreeMap<NodeId, NodeTroubles>,
+    nodes: &mut [NodeRow],
+    problems: &mut Vec<Problem>,
+) {
+    for node in nodes {
+        let liars = troubles
+            .get(&node.id)
+            .map_or(&[][..], |it| &it.disks_that_kept_lying);
+        for row in &mut node.disks {
+            if row.copies == 0 && row.state != DiskState::Retired && liars.contains(&row.disk) {
+                row.lies = true;
+                let text = format!(
+                    "Disk {} of node {}: It KEPT LYING until it had no copies. Have it checked or replaced.",
+                    row.disk, node.id
+                );
+                let problem = Problem::new(Attention, ProblemKind::DiskLies, text).on(node.id);
+                let disk = Some(row.disk);
+                problems.push(Problem { disk, ..problem });
+            }
+        }
+    }
 }
 
 /// A disk that retires or fills is only a note, as long as that gets on.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::events::troubles::NodeTroubles;
 use crate::fleet::MoveUnderWay;
 use crate::quarantine::Quarantine;
-use crate::status::{ClusterStatus, CopyState, DatabaseState, DatabaseStatus, Survey};
+use crate::status::{ClusterStatus, CopyState, DatabaseState, DatabaseStatus};
 use crate::words::count;
 use crate::{Admin, archive, doubt};
 
@@ -87,14 +87,14 @@ pub struct Supplement {
 impl Admin {
     /// Waits for no coordinator, and for no node beyond [`ANSWER_TIMEOUT`].
     pub(crate) async fn overview(&self) -> Overview {
-        let (host, nodes) = (self.host(), self.host().nodes());
+        let host = self.host();
         let may_be_in_doubt = |&id: &DatabaseId| {
             (host.assignment(id)).is_none_or(|it| it.epoch.starts_timeline(Epoch(0)))
         };
         let forced = Vec::from_iter(host.layout().database_ids().filter(may_be_in_doubt));
         let deadline = tokio::time::Instant::now() + ANSWER_TIMEOUT;
         let (survey, archive, doubt, troubles) = tokio::join!(
-            Survey::take_within(host, &nodes, ANSWER_TIMEOUT),
+            self.survey(ANSWER_TIMEOUT),
             archive::status_within(host, ANSWER_TIMEOUT),
             doubt::ask(host, forced, ANSWER_TIMEOUT),
             self.events.troubles(ANSWER_TIMEOUT),
@@ -118,7 +118,8 @@ impl Overview {
     pub fn new(status: ClusterStatus, mut supplement: Supplement) -> Self {
         let mut problems = cluster::problems(&status, &supplement);
         let archive = cluster::archive(&status, &mut problems);
-        let nodes = nodes::rows(&status, &mut problems);
+        let mut nodes = nodes::rows(&status, &mut problems);
+        disks::name_emptied_liars(&supplement.troubles, &mut nodes, &mut problems);
         disks::raise_stuck(&supplement.troubles, &mut problems);
         databases::add_problems(&status, &mut problems);
         problems.sort_by_key(|it| (it.severity, it.kind));

@@ -26,14 +26,15 @@ pub(super) async fn look_again(host: &Host, databases: &mut [DatabaseStatus], de
     take_recovered(databases, |id| survey.describe_service(host, id));
 }
 
-/// The second look has less time, so it may miss a node that the first heard. Only good news counts.
+/// The second look has less time, so it may miss a node that the first heard. Only good news counts,
+/// and none from an active that the first look knew to be deposed.
 pub(super) fn take_recovered(
     databases: &mut [DatabaseStatus],
     describe: impl Fn(DatabaseId) -> DatabaseStatus,
 ) {
     for database in databases.iter_mut().filter(|it| !is_online(it)) {
         let later = describe(database.id);
-        if is_online(&later) {
+        if is_online(&later) && later.epoch >= database.epoch {
             *database = later;
         }
     }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::status::Survey;
 use crate::status::tests::{active, conclude, passive};
 use crate::status::{CopyState, NodeStatus};
 
@@ -18,6 +19,7 @@ fn healthy_fleet() -> ClusterStatus {
         database
     };
     ClusterStatus {
+        may_lack_databases: false,
         page_bytes: 0,
         answered_by: NodeId(1),
         coordinator_reachable: true,
@@ -130,4 +132,16 @@ fn the_database_with_the_fewest_healthy_copies_is_listed_first() {
         status.databases[40].copies[2].state = CopyState::Down;
     });
     assert_eq!(overview.worst_databases[0].id, DatabaseId(40));
+}
+
+#[test]
+fn the_second_look_takes_no_word_of_an_earlier_epoch() {
+    let overview = after(|status| {
+        status.databases[7].state = DatabaseState::Activating;
+        status.databases[7].epoch.0 += 1;
+        second_look::take_recovered(&mut status.databases, |_| {
+            healthy_fleet().databases.swap_remove(7)
+        });
+    });
+    assert_eq!(overview.verdict, Verdict::Critical);
 }

@@ -89,7 +89,7 @@ pub(super) fn all() -> Vec<Route> {
         route("DELETE /v1/nodes/{id}", Admin, members::remove, "Remove a node").takes::<members::Removal>(),
         route("POST /v1/nodes/{id}/drain", Admin, fleet::drain, "Drain a node"),
         route("DELETE /v1/nodes/{id}/drain", Admin, fleet::cancel_drain, "Cancel a drain"),
-        route("GET /v1/nodes/{id}/safe-to-stop", ReadOnly, fleet::safe_to_stop, "Whether a node can stop now"),
+        route("GET /v1/nodes/{id}/safe-to-stop", ReadOnly, stopping::judge, "Whether a node can stop now"),
         route("POST /v1/nodes/{id}/moved", Admin, nodes::moved, "Record a node's new address").takes::<nodes::Move>(),
         route("POST /v1/nodes/{id}/disks/{disk}/{verb}", Admin, disks::order, "Add, replace or retire a disk"),
         route("GET /v1/upgrade", ReadOnly, upgrade::show, "Show where an upgrade stands"),

@@ -30,6 +30,9 @@ pub struct ClusterStatus {
     pub coordinator_warnings: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
+    /// The node that answers cannot tell whether databases have been added.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_databases: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archive: Option<super::archive::ArchiveStatus>,
 }
@@ -150,7 +153,22 @@ pub enum CopyState {
     Down,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "node {0} may not know every database, since it lacks news from the coordinator and the other \
+     nodes; ask another node"
+)]
+pub struct MayLackDatabases(pub NodeId);
+
 impl ClusterStatus {
+    /// For a command that is to cover the whole cluster.
+    pub fn all_databases(&self) -> Result<Vec<DatabaseId>, MayLackDatabases> {
+        match self.may_lack_databases {
+            true => Err(MayLackDatabases(self.answered_by)),
+            false => Ok(self.databases.iter().map(|it| it.id).collect()),
+        }
+    }
+
     /// The nodes that may have a page of the database, and cannot be asked for it.
     pub fn silent_sources(&self, database: DatabaseId) -> Vec<NodeId> {
         let own = self.databases.iter().filter(|it| it.id == database);

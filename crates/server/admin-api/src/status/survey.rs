@@ -27,6 +27,8 @@ pub struct Survey {
     reports: BTreeMap<NodeId, NodeReport>,
     /// The nodes that report a copy of each database.
     holders: HashMap<DatabaseId, Vec<NodeId>>,
+    /// Those that this node has missed, as their actives know them.
+    records: HashMap<DatabaseId, Assignment>,
 }
 
 type Leader<'a> = (NodeId, &'a CopyStatus);
@@ -50,7 +52,34 @@ impl Survey {
                 holders.entry(database).or_default().push(node);
             }
         }
-        Self { reports, holders }
+        Self {
+            reports,
+            holders,
+            records: HashMap::new(),
+        }
+    }
+
+    /// With a node that has a copy of it.
+    pub(crate) fn highest_database(&self) -> Option<(DatabaseId, NodeId)> {
+        self.holders.iter().map(|(&id, nodes)| (id, nodes[0])).max()
+    }
+
+    /// The database's active, if that works with a copy which this node's record lacks.
+    pub(crate) fn active_with_other_record(&self, host: &Host, id: DatabaseId) -> Option<NodeId> {
+        let ((active, copy), known) = (self.leader(id)?, host.hosts(id));
+        let mut nodes = copy.passives.iter().map(|it| it.node).chain([active]);
+        nodes.any(|it| !known.contains(&it)).then_some(active)
+    }
+
+    pub(crate) fn take_records(&mut self, records: impl Iterator<Item = (DatabaseId, Assignment)>) {
+        self.records.extend(records);
+    }
+
+    fn record(&self, host: &Host, id: DatabaseId) -> Option<Assignment> {
+        self.records
+            .get(&id)
+            .cloned()
+            .or_else(|| host.assignment(id))
     }
 
     pub async fn of_database(host: &Host, database: DatabaseId) -> Self {
@@ -86,7 +115,8 @@ impl Survey {
 
     pub fn old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
         let has_left = |id: &DatabaseId| {
-            (host.assignment(*id)).is_some_and(|it| it.hosts().all(|host| host != node))
+            self.record(host, *id)
+                .is_some_and(|it| it.hosts().all(|host| host != node))
         };
         let copies = self
             .reports
@@ -108,7 +138,7 @@ impl Survey {
     pub fn silent_old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
         let Some(report) = self.reports.get(&node) else {
             let may_have_left = |id: &DatabaseId| {
-                host.assignment(*id).is_some_and(|it| {
+                self.record(host, *id).is_some_and(|it| {
                     it.hosts().all(|host| host != node)
                         && it.may_have_left(node, &host.layout().copies(*id))
                 })
@@ -154,14 +184,29 @@ impl Survey {
             status.state = DatabaseState::Activating;
             status.reason = Some(UNSETTLED.to_owned());
         }
+        if let Some(record) = self.record(host, database) {
+            self.doubt_deposed_active(&mut status, &record);
+        }
         status
+    }
+
+    /// An active may not know yet that the record names a later one, whose node does not answer.
+    pub(super) fn doubt_deposed_active(&self, status: &mut DatabaseStatus, record: &Assignment) {
+        if let Some(successor) = record.serving().filter(|it| !self.reports.contains_key(it))
+            && record.epoch > status.epoch
+            && status.active.take().is_some()
+        {
+            (status.state, status.epoch) = (DatabaseState::Waiting, record.epoch);
+            status.waiting_for = vec![successor];
+            status.reason = Some("its latest active does not answer".to_owned());
+        }
     }
 
     pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
         let first = || Assignment::new(host.layout().copies(database));
-        let record = host.assignment(database).unwrap_or_else(first);
+        let record = self.record(host, database).unwrap_or_else(first);
         DatabaseStatus {
-            preferred: host.assignment(database).map(|record| record.preferred()),
+            preferred: self.record(host, database).map(|record| record.preferred()),
             moving: self.describe_move(database, &record),
             ..self.conclude(database, &record.copies, record.epoch)
         }

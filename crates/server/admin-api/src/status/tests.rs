@@ -210,3 +210,15 @@ fn a_closed_copy_is_down_and_says_why() {
     assert_eq!(status.copies[0].state, Down);
     assert_eq!(status.copies[0].problem.as_deref(), Some("no root"));
 }
+
+#[test]
+fn an_active_is_not_believed_if_the_record_names_a_later_one() {
+    let report = CopyReport::Open(Box::new(active(4, &[2, 3])));
+    let mut status = conclude_reports([Some(report), None, None]);
+    let mut record = candor_replica::Assignment::new(NODES.into());
+    for (epoch, state) in [(4, DatabaseState::Online), (5, DatabaseState::Waiting)] {
+        (record.epoch, record.published_epoch) = (Epoch(epoch), Epoch(epoch));
+        Survey::new([].into()).doubt_deposed_active(&mut status, &record);
+        assert_eq!(status.state, state);
+    }
+}

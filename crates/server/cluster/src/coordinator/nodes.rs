@@ -37,6 +37,16 @@ impl Coordinator {
         }
     }
 
+    /// The address of its peer port, unless it has surely never been moved.
+    pub async fn later_address_of(
+        &self,
+        node: NodeId,
+    ) -> Result<Option<SocketAddr>, CoordinatorError> {
+        let record = self.read_node(node).await?.record;
+        let moved = record.filter(|it| it.generation > 1 || it.process.is_none());
+        Ok(moved.map(|it| it.address))
+    }
+
     pub(crate) async fn read_node(&self, node: NodeId) -> Result<StoredNode, CoordinatorError> {
         self.transact_node(node, None).await
     }

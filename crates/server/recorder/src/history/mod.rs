@@ -152,7 +152,8 @@ impl EventHistory {
 
         let account = line::spell(search.account.as_deref());
         let quoted = line::spell(Some(search.contains.as_deref().unwrap_or_default()));
-        let words = memchr::memmem::Finder::new(&quoted[1..quoted.len() - 1]);
+        let fold = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase();
+        let words = fold(&quoted[1..quoted.len() - 1]);
         let is_wanted = |line: &Line| {
             line.account == account
                 && search
@@ -167,7 +168,7 @@ impl EventHistory {
                     .before
                     .as_ref()
                     .is_none_or(|it| line.time < it.as_bytes())
-                && words.find(line.text).is_some()
+                && (words.is_empty() || fold(line.text).contains(&words))
         };
         for stored in &newest {
             let lines =
