@@ -52,8 +52,8 @@ impl ChangeTracker {
     }
 
     /// Those of the requests that have ended since the start, or the last call.
-    pub fn take(&self, database: DatabaseId) -> Changes {
-        std::mem::take(self.0.lock().get_mut(&database).expect("it was started"))
+    pub fn take(&self, database: DatabaseId) -> Option<Changes> {
+        self.0.lock().get_mut(&database).map(std::mem::take)
     }
 
     /// Call it when the request has ended, even in an error.

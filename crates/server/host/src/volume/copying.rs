@@ -86,6 +86,13 @@ impl Copying {
         self.on_disks(move || {
             let volumes = &host.0.volumes;
             let claim = (volumes.claim_folder(&to, database)).ok_or(MirrorError::Interrupted)?;
+            if to
+                .folders
+                .has_copy(database)
+                .map_err(|it| MirrorError::Target(it.to_string()))?
+            {
+                return Err(Obstacle::OldFiles);
+            }
             // So that whatever a failure or a crash leaves there is deleted.
             let noting = volumes.change(|it| it.old_copies.insert((database, to.number)));
             noting.map_err(DiskRefusal::from)?;
@@ -99,6 +106,7 @@ impl Copying {
             return Err(MirrorError::Interrupted.into());
         }
         let changes = self.from.queue.changes.take(self.database);
+        let changes = changes.ok_or(MirrorError::Interrupted)?;
         self.on_disks(move || {
             let pieces = mirror.catch_up(changes, serves)?;
             Ok((mirror, pieces))
