@@ -42,6 +42,8 @@ pub(crate) struct HostedCopy {
     pub alarm_set: Notify,
     /// The coordinator's record has changed.
     pub reassigned: Notify,
+    /// When work on its mailboxes last failed on pages that had passed their checks.
+    pub last_broken: Mutex<Option<Duration>>,
 }
 
 struct State {
@@ -110,6 +112,7 @@ impl HostedCopy {
             stirred: Notify::new(),
             alarm_set: Notify::new(),
             reassigned: Notify::new(),
+            last_broken: Mutex::default(),
         })
     }
 
@@ -277,6 +280,7 @@ impl HostedCopy {
                     }
                     Output::Broken(problem) => {
                         tracing::error!("database {}: {problem}", self.id);
+                        *self.last_broken.lock() = Some(now.monotonic);
                         continue;
                     }
                 };

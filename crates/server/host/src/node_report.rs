@@ -40,6 +40,14 @@ pub enum CopyReport {
 }
 
 impl Host {
+    /// Those in which work on a mailbox has failed within `time`, though no disk was at fault.
+    pub fn databases_broken_within(&self, time: std::time::Duration) -> Vec<DatabaseId> {
+        let now = self.now().monotonic;
+        let copies = self.0.copies.values();
+        let broken = copies.filter(|it| it.last_broken.lock().is_some_and(|at| now < at + time));
+        broken.map(|it| it.id).collect()
+    }
+
     /// Those that were caught again and again, last within a day, even if they have been forgiven since.
     pub fn disks_that_kept_lying(&self) -> Vec<crate::DiskNumber> {
         let (mut all, now) = (self.0.volumes.all(), self.now().monotonic);

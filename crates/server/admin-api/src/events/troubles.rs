@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use candor_disk::DatabaseId;
 use candor_host::DiskNumber;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Events, Question};
+
+const BROKEN_SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -15,6 +18,8 @@ pub struct NodeTroubles {
     pub lacks_coordinator: bool,
     /// Those whose retiring or filling does not get on.
     pub stuck_disks: Vec<DiskNumber>,
+    /// See `Host::databases_broken_within`.
+    pub broken_databases: Vec<DatabaseId>,
     /// See `Host::disks_that_kept_lying`.
     pub disks_that_kept_lying: Vec<DiskNumber>,
 }
@@ -24,6 +29,7 @@ impl Events {
         NodeTroubles {
             lacks_coordinator: !self.overseer.reaches_coordinator(),
             stuck_disks: self.host.stuck_disks(),
+            broken_databases: self.host.databases_broken_within(BROKEN_SHOWN_FOR),
             disks_that_kept_lying: self.host.disks_that_kept_lying(),
         }
     }

@@ -147,8 +147,9 @@ impl Sweeper {
                 }
                 let began = Instant::now();
                 match self.sweep_account(account).await {
+                    Ok(()) => {}
                     // One mailbox's trouble must not stop the others.
-                    Ok(()) | Err(PutOff::Refused(_)) => {}
+                    Err(PutOff::Refused(why)) => tracing::info!("{account}: expiry waits: {why}"),
                     Err(why) => return Err(why),
                 }
                 sleep((began.elapsed() * REST_FACTOR).min(MAX_REST)).await;
@@ -190,7 +191,8 @@ impl Sweeper {
                 return Ok(uids.len());
             }
             Err(Refusal::InDoubt) => record(account, began, name, None),
-            _ => {}
+            Err(why) => tracing::info!("{account}: expiry of {name:?} waits: {why}"),
+            Ok(_) => {}
         }
         Ok(0)
     }

@@ -90,6 +90,19 @@ pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<P
         let text = format!("The growth to {to} databases is held up: {why}.");
         problems.push(Problem::new(Attention, ProblemKind::Growth, text));
     }
+    for (&node, troubles) in &supplement.troubles {
+        for &id in &troubles.broken_databases {
+            let text = format!(
+                "Database {id} has had an INTERNAL ERROR on node {node} in the last day. A mailbox may \
+                 not answer, or space may not be freed. That node's log has the cause."
+            );
+            problems.push(
+                Problem::new(Attention, ProblemKind::InternalError, text)
+                    .on(node)
+                    .of([id]),
+            );
+        }
+    }
     let in_doubt = &supplement.accounts_in_doubt;
     if !in_doubt.is_empty() {
         let which = match in_doubt.len() {

@@ -49,6 +49,7 @@ pub enum ProblemKind {
     LastResort,
     ShortOfRoom,
     Quarantine,
+    InternalError,
     AccountsInDoubt,
     Diverged,
     SetAside,

@@ -145,3 +145,15 @@ fn the_second_look_takes_no_word_of_an_earlier_epoch() {
     });
     assert_eq!(overview.verdict, Verdict::Critical);
 }
+
+#[test]
+fn an_internal_error_needs_attention() {
+    let troubles = serde_json::from_str(r#"{"broken_databases": [3]}"#).unwrap();
+    let supplement = Supplement {
+        troubles: [(NodeId(2), troubles)].into(),
+        ..Supplement::default()
+    };
+    let overview = Overview::new(healthy_fleet(), supplement);
+    assert_eq!(overview.verdict, Verdict::Attention);
+    assert_eq!(overview.problems[0].databases, [DatabaseId(3)]);
+}
