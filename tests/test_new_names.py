@@ -1,7 +1,6 @@
 """Commands that are given an account's new name, or something that only looks like an address."""
 
 import re
-import unittest
 
 from harness import mail
 from harness.archive import moment
@@ -58,7 +57,6 @@ class NewNames(NamesCase):
         self.assertNotIn(NEW, self.succeed("user restore", ANN, "--at", then))
         self.assertEqual([self.logs_in(it) for it in (ANN, BOB, NEW)], [True, True, False])
 
-    @unittest.expectedFailure
     def test_a_filing_that_falls_back_to_inbox_is_no_second_copy_there(self):
         node = self.start(databases=1, users=1).nodes[0]
         self.succeed("alias add", SALES, ANN)

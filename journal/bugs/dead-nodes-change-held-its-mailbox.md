@@ -12,7 +12,7 @@ Those that wait behind a long change are left as they were.
 **Wrong guesses.** That the account was being held to its fair share, or that its client was being probed. That sending again costs nothing: the tester of this fix
 flapped a link, and a `DELETE` behind a long change never waited long enough to be given more time.
 
-**Cost.** One more sending, if only the link failed. A change that is read from the link just after it went down, or whose long change ends just then, can still start a hold.
-The second tester saw that: eight `DELETE`s of a dead node behind a long `COPY` held the mailbox for a second each, as they did before this fix.
+**Cost.** One more sending, if only the link failed. A change that is read from the link just after it went down can still start a hold.
+The second tester saw that: eight `DELETE`s of a dead node behind a long `COPY` held the mailbox for a second each, as they did before this fix. So those are now given up when they would start a hold.
 
 **Tests.** `a_change_whose_senders_link_went_down_while_it_waited_starts_no_hold`, `a_change_behind_a_long_one_outlasts_its_senders_link`.

@@ -4,6 +4,7 @@ import base64
 import re
 import socketserver
 import threading
+import time
 
 from .cluster import PASSWORD
 from .system import connect
@@ -59,6 +60,7 @@ class Relay(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), RelaySession)
         self.address = "%s:%d" % self.server_address
         self.mood, self.taken = "250", []
+        self.seconds_to_take = 0
         self.may_greet = threading.Event()
         self.may_greet.set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -85,6 +87,7 @@ class RelaySession(socketserver.StreamRequestHandler):
                 self.server.taken.append((*envelope, b"".join(lines)))
                 if mood == "mute":
                     return
+                time.sleep(self.server.seconds_to_take)
             envelope += re.findall(r"<(.*)>", line.decode())
             is_judged = line.startswith(b"RCPT") and mood.isdigit()
             self.wfile.write(f"{mood if is_judged else 250} so\r\n".encode())

@@ -10,6 +10,7 @@ pub fn run(input: &[u8]) {
     );
     let lines = 1..=1 + memchr::memchr_iter(b'\n', source).count() as u32;
     let message = Message {
+        flags: &[],
         sender: "bob@b.test",
         recipient: "ann+x@a.test",
         account: "ann@a.test",

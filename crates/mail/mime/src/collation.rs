@@ -1,6 +1,6 @@
 //! The forms in which searching, sorting and threading compare text.
 
-use unicode_normalization::char::decompose_compatible;
+use unicode_normalization::char::{canonical_combining_class, decompose_compatible};
 
 /// Those of the tables of case and of composition. With others, a text may fold differently.
 pub const UNICODE_VERSIONS: [(u8, u8, u8); 2] = [
@@ -8,8 +8,11 @@ pub const UNICODE_VERSIONS: [(u8, u8, u8); 2] = [
     unicode_normalization::UNICODE_VERSION,
 ];
 
+/// As in Unicode's stream-safe text. It bounds the work for one mark.
+const MAX_ORDERED_MARKS: usize = 30;
+
 /// Appends `text` without its differences of case and composition, after `i;unicode-casemap`
-/// (RFC 5051). Each character is folded by itself, so a text may be folded in pieces.
+/// (RFC 5051). A text may be folded in pieces, if the marks at the end of `folded` are left there.
 pub fn fold_into(folded: &mut String, mut text: &str) {
     while !text.is_empty() {
         let (ascii, rest) =
@@ -21,7 +24,7 @@ pub fn fold_into(folded: &mut String, mut text: &str) {
         let other;
         (other, text) = rest.split_at(end.unwrap_or(rest.len()));
         for character in other.chars() {
-            decompose_compatible(character, |part| folded.push(capital(part)));
+            decompose_compatible(character, |part| push_in_order(folded, capital(part)));
         }
     }
 }
@@ -32,10 +35,19 @@ pub fn fold(text: &str) -> String {
     folded
 }
 
+/// Combining marks go in their canonical order, in whichever they were written.
+fn push_in_order(folded: &mut String, character: char) {
+    let class = canonical_combining_class(character);
+    let before = folded.char_indices().rev().take(MAX_ORDERED_MARKS);
+    let higher = before.take_while(|&(_, it)| class > 0 && canonical_combining_class(it) > class);
+    folded.insert(higher.last().map_or(folded.len(), |(at, _)| at), character);
+}
+
 /// The collation knows no mapping to several characters, such as that of ß to SS.
 fn capital(character: char) -> char {
     let mut capitals = character.to_uppercase();
     match (capitals.next(), capitals.next()) {
+        (Some('ẞ'), None) => 'ß',
         (Some(only), None) => only,
         _ => character,
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mail_parser::decoders::html::add_html_token;
 
-use crate::{Inside, Part, TextDecoder, TransferDecoder};
+use crate::{Inside, Part, TextDecoder, TransferDecoder, after_tag};
 
 const MAX_PREVIEW_CHARS: usize = 200;
 const PLAIN_SOURCE_BYTES: u64 = 8 * 1024;
@@ -77,10 +77,10 @@ fn visible_text(html: &str) -> String {
                 let mut words =
                     (closed.unwrap_or(&lower[at..])).split(|it: char| !it.is_ascii_alphanumeric());
                 let name = words.next().unwrap_or_default();
-                if closed.is_none() && HIDDEN_TAGS.contains(&name) {
-                    at = after(at, &format!("</{name}"));
+                at = html.len() - after_tag(&html.as_bytes()[at..]).len();
+                if closed.is_none() && HIDDEN_TAGS.contains(&name) && !html[..at].ends_with("/>") {
+                    at = after(after(at, &format!("</{name}")), ">");
                 }
-                at = after(at, ">");
                 text.extend((!INLINE_TAGS.contains(&name)).then_some(' '));
             }
             [b'&', rest @ ..] => {

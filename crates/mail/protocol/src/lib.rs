@@ -2,6 +2,7 @@
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
 mod alarm;
+mod contained;
 pub mod filter;
 pub mod imap;
 pub mod intake;
@@ -14,6 +15,7 @@ pub mod sasl;
 mod service;
 mod transport;
 
+pub use contained::is_panic_contained;
 pub use patience::Patience;
 pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push, outcome_of};
 pub use transport::{Tls, Transport};

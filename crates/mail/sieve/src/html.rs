@@ -1,5 +1,6 @@
 //! The text that HTML shows.
 
+use candor_mime::after_tag;
 use memchr::{memchr, memmem};
 
 /// As in Pigeonhole, a tag leaves a space, and a comment nothing.
@@ -52,20 +53,4 @@ fn is_named(tag: &[u8], name: &str) -> bool {
             let ends = |it: &u8| it.is_ascii_whitespace() || b"/>".contains(it);
             found.eq_ignore_ascii_case(name.as_bytes()) && rest.first().is_some_and(ends)
         })
-}
-
-/// Quotes count only around an attribute's value.
-fn after_tag(mut html: &[u8]) -> &[u8] {
-    while let Some(at) = memchr::memchr2(b'>', b'=', html) {
-        if html[at] == b'>' {
-            return &html[at + 1..];
-        }
-        html = html[at + 1..].trim_ascii_start();
-        let end = match html {
-            [quote @ (b'"' | b'\''), value @ ..] => memchr(*quote, value).map(|at| at + 2),
-            _ => (html.iter()).position(|it| it.is_ascii_whitespace() || *it == b'>'),
-        };
-        html = &html[end.unwrap_or(html.len())..];
-    }
-    &[]
 }

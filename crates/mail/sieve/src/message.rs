@@ -41,6 +41,8 @@ pub struct Message<'a> {
     /// The [ids](crate::Tracked) that are known to have been seen before.
     pub duplicates: &'a [String],
     pub spam_scale: Option<&'a SpamScale>,
+    /// Those with which an earlier script has kept it.
+    pub flags: &'a [String],
 }
 
 #[derive(Clone, Debug)]
@@ -164,6 +166,14 @@ impl<'a> Message<'a> {
         candor_mime::fields(self.content)
             .filter(|it| it.is("delivered-to") && self.is_for_account(&it.value()))
             .map(|it| String::from_utf8_lossy(&it.value()).into())
+    }
+
+    /// Whether the account may have had this very message before, and redirected it.
+    pub fn has_come_back(&self) -> bool {
+        let is_noted = self.is_noted_by_server(&mut Fuel(usize::MAX)) == Ok(true);
+        self.earlier_deliveries()
+            .nth(usize::from(is_noted))
+            .is_some()
     }
 
     /// Whether the mail server has named the account for this very delivery, as Postfix does with

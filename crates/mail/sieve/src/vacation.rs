@@ -71,6 +71,8 @@ impl Vacation {
             if written_to.is_none() {
                 possible_aliases.extend(named().take(MAX_POSSIBLE_ALIASES));
             }
+        } else if message.is_for_account(to.as_bytes()) {
+            possible_aliases.push(to.clone());
         }
         let Some(written_to) = written_to else {
             return Ok(None);
@@ -78,7 +80,10 @@ impl Vacation {
         // Whoever knows only an alias is not told the account's address.
         let mut own = known.iter().map(String::as_str).chain([message.recipient]);
         let alias = own.find(|it| !known.is_empty() && it.eq_ignore_ascii_case(&written_to));
-        let from = alias.and_then(mailbox);
+        // Mail that came to a domain in Punycode may not allow UTF-8 in a header.
+        let in_ascii =
+            Some(message.recipient).filter(|it| it.is_ascii() && !message.account.is_ascii());
+        let from = alias.or(in_ascii).and_then(mailbox);
         Ok(Some(Response {
             message: self.compose(message, from.as_deref().unwrap_or(message.account), &to),
             to,

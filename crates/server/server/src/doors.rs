@@ -270,6 +270,7 @@ impl Doors {
                 has_relay: config.delivery.relay.is_some(),
                 turns,
                 shedding: shutdown.imap.clone(),
+                strangers: Default::default(),
             };
             tokio::spawn(sieve::serve(
                 address,

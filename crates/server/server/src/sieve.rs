@@ -79,7 +79,12 @@ pub async fn serve(
         has_time: Box::new(move || host.takes_connection()),
         connections: Connections::default(),
     };
+    let open = door.connections.open.clone();
     let session = move |stream, peer| {
+        // The last place is kept free, for as long as any connection has not logged in.
+        if open.get().unsigned_abs() >= CONNECTIONS {
+            settings.strangers.dismiss_oldest();
+        }
         let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
         async move {
             let Some((mut stream, _, mut login)) = entrance.admit(stream, peer, false).await else {

@@ -23,7 +23,7 @@ const ANY_PASSWORD_CHANGES: u32 = u32::MAX;
 
 impl Incarnation {
     /// For a delivery: the same account in the same timeline, whatever happens to its logins.
-    pub(crate) fn without_login(self) -> Self {
+    pub fn without_login(self) -> Self {
         Self {
             password_changes: ANY_PASSWORD_CHANGES,
             has_namespace: false,

@@ -22,6 +22,8 @@ pub(super) struct Job {
     pub has_run: bool,
     /// It has waited too long to begin, and now only settles what its sendings came to.
     pub is_given_up: bool,
+    /// Its sender's link has gone down since it came.
+    pub has_lost_sender: bool,
     /// When its sender was last told of progress, and how far that was.
     pub reported: Option<(Duration, Position)>,
     /// How far its mailbox had got when it arrived.
@@ -69,6 +71,7 @@ impl Job {
             has_begun: false,
             has_run: false,
             is_given_up: false,
+            has_lost_sender: false,
             reported: None,
             found,
             share: Share::ToAsk,

@@ -12,14 +12,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_store::{JobId, Position, ReadPages};
+use candor_store::{Position, ReadPages};
 
 use super::job::{Job, Stage};
 use super::late_changes::ChangeId;
 use super::{Database, Output, Ticket};
 use crate::account::mailbox::Mailbox;
 use crate::job::Stop;
-use crate::{AccountKey, Call, CallId, Change, Operation, Query, Refusal, Request};
+use crate::{AccountKey, Address, Call, CallId, Change, Operation, Query, Refusal, Request};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A little less than a sender waits.
@@ -39,31 +39,33 @@ pub(super) fn has_passed_long_change(
 }
 
 impl Database {
-    /// The job has gone past its mailbox's long change. If that has lost its sender, a job of the
-    /// database's own finishes it.
-    pub(super) fn attend_long_change(&mut self, passed: JobId, now: Duration) {
-        let call = &self.jobs[&passed].call;
-        let account = call.request.account.key();
+    /// If the account's long change has lost its sender, a job of the database's own finishes it.
+    pub(super) fn attend_long_change(&mut self, address: Address, now: Duration) {
+        let account = address.key();
+        let request = Request {
+            account: address,
+            incarnation: None,
+            operation: Operation::Query(Query::Usage),
+            watch: None,
+        };
         if self.accounts_in_long_changes().contains(&account)
-            || !self.load.has_room_for(&call.request)
+            || self.quarantine.holds(&request.account)
+            || !self.load.has_room_for(&request)
         {
             return;
         }
-        let call = Call {
-            // No change has this number, so none takes the job over.
-            id: CallId {
-                number: u64::MAX,
-                hold: None,
-                is_retry: false,
-                ..call.id
-            },
-            request: Request {
-                account: call.request.account.clone(),
-                incarnation: None,
-                operation: Operation::Query(Query::Usage),
-                watch: None,
-            },
+        // No change has this number, so none takes the job over.
+        let id = CallId {
+            origin: NodeId(0),
+            run: 0,
+            number: u64::MAX,
+            settled_below: 0,
+            is_retry: false,
+            era: Default::default(),
+            seen: Default::default(),
+            hold: None,
         };
+        let call = Call { id, request };
         let id = self.replica.new_job();
         let mut job = Job::new(Ticket(0), call, None, 0, self.reached(account), now);
         (job.stage, job.has_begun) = (Stage::Resume, true);
@@ -114,9 +116,13 @@ impl Database {
     }
 
     /// The node's link is down. Each of these would hold its mailbox for a confirmation in vain.
-    /// Those behind a long change stay: their sender may live, and must get its `Behind`.
+    /// Those behind a long change stay: their sender may live, and must get its `Behind`. They are
+    /// given up only when they would start a hold.
     pub(super) fn give_up_changes_of(&mut self, node: NodeId) {
         let busy = self.accounts_in_long_changes();
+        for job in self.jobs.values_mut() {
+            job.has_lost_sender |= job.call.id.origin == node;
+        }
         let waiting = self.jobs.iter().filter(|(_, job)| {
             job.call.id.origin == node
                 && !busy.contains(&job.call.request.account.key())

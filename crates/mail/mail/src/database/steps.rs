@@ -189,6 +189,10 @@ impl Database {
                 self.late_changes.wait(attempt.id, call);
                 None
             }
+            Ok(None) if job.has_lost_sender => {
+                self.finish(attempt.id, Err(Refusal::NotBegun));
+                None
+            }
             Ok(None) => {
                 let hold = self.late_changes.hold_for(call, change);
                 attempt.awaits_commit = !is_about_messages(change);
@@ -200,7 +204,8 @@ impl Database {
                 job.has_begun |= matches!(stage, Stage::Resume);
                 job.has_run = !change.is_about_upload();
                 if has_passed {
-                    self.attend_long_change(attempt.id, attempt.now);
+                    let account = call.request.account.clone();
+                    self.attend_long_change(account, attempt.now);
                 }
                 Some(Ok(stage))
             }

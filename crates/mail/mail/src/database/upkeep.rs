@@ -16,6 +16,7 @@ use crate::folder::conversion;
 use crate::folder::recent::Saving;
 use crate::job::Stop;
 use crate::job::stop::unless_damaged;
+use crate::long_change::unfinished;
 use crate::outbox::schedule;
 use crate::quarantine::{Outcome, Quarantine};
 use crate::request;
@@ -23,6 +24,8 @@ use crate::transfer::expiry::EXPIRY_INTERVAL;
 use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
+/// A new active leaves a long change to its sender for so long, and first serves those who wait.
+const SENDER_RETURN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -238,7 +241,9 @@ impl Database {
     fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let time = self.time(now);
         let is_held = |root| self.quarantine.holds_tree(root);
+        let mut in_long_changes = Vec::new();
         let tidied = self.replica.write(id, |pages| {
+            in_long_changes = unless_damaged(unfinished::accounts(pages))?.unwrap_or_default();
             // In doubt, whoever sends them keeps asking.
             let next = unless_damaged(schedule::first_time(pages))?.unwrap_or(Some(0));
             self.upkeep.next_redirect_unix_seconds = next;
@@ -259,11 +264,17 @@ impl Database {
             self.upkeep.eraser.blank_soon(freed);
             progress
         });
+        for account in in_long_changes {
+            match self.served.elapsed() >= SENDER_RETURN_TIMEOUT {
+                true => self.attend_long_change(account, now.monotonic),
+                false => self.upkeep.wants_tidying = true,
+            }
+        }
         match tidied {
             Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
             Err(Stop::Interrupted(Interrupt::Wait)) => {}
             Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
-                return (!self.is_lost(page) && !is_held(page))
+                return (!self.is_lost(page) && !self.quarantine.holds_tree(page))
                     .then(|| OwnJob::new(id, Some(page)));
             }
             Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => return None,

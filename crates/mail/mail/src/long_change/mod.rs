@@ -11,6 +11,7 @@ mod gathering;
 mod holding;
 pub(crate) mod removal;
 pub(crate) mod renaming;
+pub(crate) mod unfinished;
 mod visit;
 
 use candor_store::{ReadPages, WritePages};
@@ -102,6 +103,7 @@ pub(crate) fn put_off(
         },
     )?;
     save_advance(pages, tree, &advance)?;
+    unfinished::add(pages, mailbox.address)?;
     mailbox.header.has_long_change = true;
     mailbox.save(pages)
 }
@@ -141,6 +143,7 @@ pub(crate) fn resume(
     records::delete(pages, tree, keys::INTENT)?;
     records::delete(pages, tree, keys::ADVANCE)?;
     records::delete(pages, tree, keys::HOLDING)?;
+    unfinished::remove(pages, mailbox.address)?;
     mailbox.header.has_long_change = false;
     mailbox.save(pages)?;
     receipts::conclude(pages, id, &receipt)?;

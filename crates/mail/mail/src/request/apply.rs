@@ -158,6 +158,15 @@ pub(super) fn apply(
         Change::AppendBatch { folder, batch } => {
             let mut mailbox = open(pages)?;
             let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            // Beside another long change, it is made in this one step or waits.
+            if mailbox.holding.is_some() {
+                return begin_at(
+                    pages,
+                    mailbox,
+                    Task::Append(batch),
+                    Advance::admitted(bytes),
+                );
+            }
             long_change::put_off(
                 pages,
                 mailbox,

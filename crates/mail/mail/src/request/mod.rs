@@ -123,7 +123,7 @@ pub(crate) fn resume(
             level::enter(pages, None)?;
             long_change::resume(pages, mailbox, stride)
         }
-        _ => Ok(Progress::Done),
+        _ => long_change::unfinished::remove(pages, address).map(|()| Progress::Done),
     }
 }
 

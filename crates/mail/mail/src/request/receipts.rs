@@ -12,6 +12,7 @@
 //! 7                                 the database's level: see `schema::level`
 //! 16                                the table of slots: see `handover::table`
 //! 30                                a conversion is unfinished: see `folder::conversion`
+//! 50, address                       (empty) its long change is unfinished: see `long_change::unfinished`
 //! ```
 
 use candor_replica::NodeId;
@@ -28,6 +29,7 @@ const RECEIPT: u8 = 1;
 const ERA: &[u8] = &[2];
 const RETIRED: u8 = 3;
 pub(crate) const BOOKING: u8 = 4;
+pub(crate) const LONG_CHANGE: u8 = 50;
 pub(crate) const CONFIRMED: &[u8] = &[5];
 pub(crate) const HIGHEST_BURIED: &[u8] = &[6];
 /// An origin has one live run. The others keep their receipts for a while, and then only a floor,

@@ -175,3 +175,24 @@ fn a_half_changed_usage_neither_bounces_mail_nor_lets_it_exceed_the_quota() {
     assert_eq!(deliver(&mut lone, "Other", 80_000), None);
     lone.must(ANN, append(message(80_000)));
 }
+
+fn append_two_beside_a_copy(bytes: usize, folder: &str) -> Option<Answer> {
+    let (mut lone, inbox) = with_mail();
+    let batch = lone.spool(ANN, folder, &[bytes, bytes].map(message));
+    begin(&mut lone, copy(inbox, set(EVERY), "Copies", false));
+    beside(&mut lone, Operation::Change(batch))
+}
+
+#[test]
+fn a_small_batch_goes_on_beside_a_copy_unless_its_folder_is_held() {
+    let answer = append_two_beside_a_copy(100_000, "Other");
+    assert!(matches!(answer, Some(Answer::Appended { uid: Uid(2), .. })));
+    assert_eq!(append_two_beside_a_copy(10, "Copies"), None);
+}
+
+// Known issue, expected to fail: a mailbox has one long change at a time.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_large_batch_goes_on_beside_a_copy_too() {
+    append_two_beside_a_copy(400_000, "Other").expect("it waits");
+}

@@ -102,6 +102,10 @@ impl Mailbox<'_> {
         pages: &mut dyn ReadPages,
         after: Option<HiddenId>,
     ) -> Result<Vec<HiddenMessage>> {
+        // Under a legal hold a long change adds to this list, which is in no folder that it holds.
+        if self.holding.is_some() {
+            return Err(crate::job::Stop::Unfinished);
+        }
         let (Some(tree), mut listed) = (self.tree, Vec::new()) else {
             return Ok(Vec::new());
         };

@@ -12,6 +12,7 @@ pub(super) struct Fields {
     envelope: EnvelopeFields,
     /// In lower case, of the field that the next line may continue. Empty if it is not kept.
     name: Vec<u8>,
+    pub kept_bytes: usize,
 }
 
 impl Fields {
@@ -36,7 +37,9 @@ impl Fields {
             self.content.slot(&self.name),
         ) {
             (Some(Some(_)), _) if is_list => self.extend(b","),
-            (Some(slot), _) | (_, Some(slot @ None)) => *slot = Some(Vec::new()),
+            (Some(slot), _) | (_, Some(slot @ None)) => {
+                self.kept_bytes -= slot.replace(Vec::new()).map_or(0, |it| it.len())
+            }
             _ => return self.name.clear(),
         }
         self.extend(match value.trim_ascii_start() {
@@ -52,7 +55,9 @@ impl Fields {
     fn extend(&mut self, text: &[u8]) {
         let slot = (self.envelope.slot(&self.name)).or_else(|| self.content.slot(&self.name));
         if let Some(Some(value)) = slot {
-            value.extend_from_slice(&text[..text.len().min(MAX_FIELD_BYTES - value.len())]);
+            let kept = &text[..text.len().min(MAX_FIELD_BYTES - value.len())];
+            value.extend_from_slice(kept);
+            self.kept_bytes += kept.len();
         }
     }
 }

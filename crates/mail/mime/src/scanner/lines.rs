@@ -49,6 +49,10 @@ impl<T: TakeLines> Lines<T> {
         }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.text.capacity()
+    }
+
     fn skip_body(&mut self, bytes: &[u8]) -> usize {
         let awaits_boundary = self.outline.awaits_boundary();
         let found = awaits_boundary.then(|| DASH_AT_LINE_START.find(bytes));

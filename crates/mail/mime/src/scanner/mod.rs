@@ -32,6 +32,11 @@ impl Scanner {
         self.0.feed(bytes);
     }
 
+    /// About how much memory it has. That can be 30 times as much as it was fed.
+    pub fn held_bytes(&self) -> usize {
+        self.0.held_bytes() + self.0.outline.held_bytes()
+    }
+
     pub fn finish(mut self) -> Structure {
         self.0.end_line();
         self.0.outline.finish(self.0.position)

@@ -54,6 +54,8 @@ pub(super) struct Outline {
     room: usize,
     /// That of the outermost message.
     is_envelope_whole: bool,
+    /// The memory of the parts, parameters and addresses, beside their text.
+    record_bytes: usize,
 }
 
 impl Default for Outline {
@@ -64,6 +66,7 @@ impl Default for Outline {
             header: None,
             settled: Position::default(),
             room: MAX_ENCODED_BYTES,
+            record_bytes: 0,
             is_envelope_whole: false,
         };
         outline.begin_part(Position::default(), Some(Envelope::default()));
@@ -107,6 +110,12 @@ impl TakeLines for Outline {
 }
 
 impl Outline {
+    /// Lists and values grow by doubling.
+    pub fn held_bytes(&self) -> usize {
+        let header_bytes = self.header.as_ref().map_or(0, |it| it.kept_bytes);
+        MAX_ENCODED_BYTES - self.room + 2 * (self.record_bytes + header_bytes)
+    }
+
     pub fn is_in_binary_body(&self) -> bool {
         let part = &self.open.last().expect("a part is open").part;
         !self.is_in_header()
@@ -135,6 +144,10 @@ impl Outline {
 
     fn begin_part(&mut self, start: Position, envelope: Option<Envelope>) {
         self.room -= MAX_FRAME_BYTES;
+        self.record_bytes += match envelope {
+            Some(_) => size_of::<Structure>(),
+            None => size_of::<Part>(),
+        };
         self.header = Some(Fields::default());
         self.open.push(Open {
             part: empty_part(start.offset),
@@ -169,11 +182,23 @@ impl Outline {
             (*kept, is_whole) = envelope.parse_to_fit(self.room_for_details(), MAX_FIELD_BYTES / 2);
             self.is_envelope_whole |= is_whole && depth == 1;
             self.room -= encoded_bytes(kept);
+            let lists = [
+                &kept.from,
+                &kept.sender,
+                &kept.reply_to,
+                &kept.to,
+                &kept.cc,
+                &kept.bcc,
+            ];
+            self.record_bytes += lists.map(|it| size_of_val(&it[..])).iter().sum::<usize>();
         }
         if encoded_bytes(&content) > self.room_for_details() {
             content = content.essentials();
         }
         self.room -= encoded_bytes(&content);
+        self.record_bytes += size_of_val(&content.parameters[..])
+            + size_of_val(&content.languages[..])
+            + (content.disposition.as_ref()).map_or(0, |it| size_of_val(&it.parameters[..]));
 
         if content.is_type("multipart") {
             open.part.inside = Inside::Parts(Vec::new());

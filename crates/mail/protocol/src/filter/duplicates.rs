@@ -2,6 +2,9 @@
 //!
 //! An id is noted only after its message has been saved. So a failure can hide a duplicate, and never
 //! makes a message pass for the duplicate of one that was not saved.
+//!
+//! A message that no folder got was redirected or discarded for one address. Its note holds for that
+//! address alone, and not against a message that has come back, which may be the only copy.
 
 use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, SendingId};
 use candor_sieve::Tracked;
@@ -13,16 +16,23 @@ use crate::MailService;
 pub(super) struct Duplicates {
     /// The site's script and the account's each have their own ids.
     owner: &'static [u8],
+    recipient: String,
+    has_come_back: bool,
     unix_seconds: u64,
     asked: Vec<SendingId>,
     pub found: Vec<String>,
+    /// The notes that were found.
+    notes_found: Vec<SendingId>,
 }
 
 impl Duplicates {
-    pub fn new(is_of_site: bool, unix_seconds: u64) -> Self {
+    pub fn new(is_of_site: bool, recipient: &str, has_come_back: bool, unix_seconds: u64) -> Self {
         let owner: &[u8] = if is_of_site { b"site" } else { b"own" };
         Self {
             owner,
+            recipient: recipient.into(),
+            has_come_back,
+            notes_found: Vec::new(),
             unix_seconds,
             asked: Vec::new(),
             found: Vec::new(),
@@ -31,6 +41,14 @@ impl Duplicates {
 
     fn id(&self, tracked: &Tracked) -> SendingId {
         id_of([b"duplicate", self.owner, tracked.id.as_bytes()])
+    }
+
+    fn id_if_unfiled(&self, tracked: &Tracked) -> SendingId {
+        id_of([
+            b"unfiled duplicate",
+            &self.id(tracked).0,
+            self.recipient.as_bytes(),
+        ])
     }
 
     /// True if the run took a duplicate for new, and must be repeated.
@@ -46,22 +64,29 @@ impl Duplicates {
                 continue;
             }
             self.asked.push(id);
-            let query = Operation::Query(Query::Seen { id, unix_seconds });
-            // The next run is the same up to this test, so there are only as many runs as ids.
-            if service.ask(account, query).await? == Answer::Seen(true) {
-                self.found.push(tracked.id.clone());
-                return Ok(true);
+            let unfiled = (!self.has_come_back).then(|| self.id_if_unfiled(tracked));
+            for id in [id].into_iter().chain(unfiled) {
+                let query = Operation::Query(Query::Seen { id, unix_seconds });
+                // The next run is the same up to this test, so there are only as many runs as ids.
+                if service.ask(account, query).await? == Answer::Seen(true) {
+                    self.found.push(tracked.id.clone());
+                    self.notes_found.push(id);
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
     }
 
     /// The changes to make once the message is saved.
-    pub fn notes(&self, tracked: &[Tracked]) -> impl Iterator<Item = Change> {
+    pub fn notes(&self, tracked: &[Tracked], is_filed: bool) -> impl Iterator<Item = Change> {
         let noted =
             (tracked.iter()).filter(|it| it.counts_from_last || !self.found.contains(&it.id));
-        noted.map(|it| Change::NoteSeen {
-            id: self.id(it),
+        noted.map(move |it| Change::NoteSeen {
+            id: match is_filed || self.notes_found.contains(&self.id(it)) {
+                true => self.id(it),
+                false => self.id_if_unfiled(it),
+            },
             unix_seconds: self.unix_seconds,
             kept_seconds: it.seconds,
         })

@@ -12,6 +12,7 @@ mod duplicates;
 mod including;
 mod outbox;
 mod own_addresses;
+mod pinned;
 mod relay;
 mod responses;
 mod sending;
@@ -24,12 +25,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Change, Filing, Flags, Operation, Query, Redirect, Refusal, Uses,
+    Address, Answer, Change, Filing, Flags, Incarnation, Operation, Query, Redirect, Refusal, Uses,
     canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
 use crate::MailService;
+use crate::contained::contain;
 pub use candor_sieve::{Script, SpamScale};
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
@@ -76,6 +78,8 @@ pub struct Settings {
 /// One message to one recipient.
 pub(crate) struct Filtering {
     pub account: Address,
+    /// Of the account whose script runs, if that is known.
+    pub incarnation: Option<Incarnation>,
     /// It differs once the account has been renamed.
     pub own_address: Address,
     /// `None` if the account has no alias.
@@ -105,7 +109,7 @@ pub(crate) struct Remarks {
     /// Something that a script wanted was not done.
     pub has_failed: bool,
     /// No part of the event: these are made once the message is saved.
-    pub later_changes: Vec<(Address, Change)>,
+    pub later_changes: Vec<Change>,
 }
 
 impl Verdict {
@@ -127,6 +131,7 @@ struct Facts {
     namesakes: Vec<String>,
     aliases: Option<Vec<String>>,
     duplicates: Vec<String>,
+    flags: Vec<String>,
 }
 
 impl Filtering {
@@ -140,6 +145,11 @@ impl Filtering {
         if self.scripts.is_empty() {
             return Verdict::Keep;
         }
+        let service = &pinned::Pinned {
+            service: service.clone(),
+            account: self.account.clone(),
+            incarnation: self.incarnation,
+        };
         let filtered = async {
             Arc::new(self)
                 .decide(service, settings, content.as_ref().map_err(Refusal::clone)?)
@@ -170,17 +180,30 @@ impl Filtering {
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
         let (mut redirects, mut remarks) = (Vec::new(), Remarks::default());
+        // A script with `duplicate` needs the time.
+        let has_come_back = unix_seconds > 0 && self.start_of(content).has_come_back();
+        let mut tracked = Vec::new();
+        // By a later `fileinto` of the same folder, whose flags then count.
+        let mut is_keep_outdone = false;
         for script in &self.scripts {
-            let Some(earlier_flags) = &mut keep else {
+            let Some(flags) = keep.clone() else {
                 break;
             };
-            let mut duplicates = Duplicates::new(script.is_of_site(), unix_seconds);
+            let mut duplicates = Duplicates::new(
+                script.is_of_site(),
+                &self.recipient,
+                has_come_back,
+                unix_seconds,
+            );
             let result = self
                 .settle(
                     (service, settings),
                     script,
                     content,
-                    facts.clone(),
+                    Facts {
+                        flags,
+                        ..facts.clone()
+                    },
                     &mut duplicates,
                 )
                 .await?;
@@ -207,8 +230,7 @@ impl Filtering {
                 Some(_) => continue,
                 None => {}
             }
-            let notes = duplicates.notes(&outcome.tracked);
-            (remarks.later_changes).extend(notes.map(|it| (self.account.clone(), it)));
+            tracked.push((duplicates, std::mem::take(&mut outcome.tracked)));
             if let Some(relay) = &settings.relay {
                 let sender = Sender {
                     service,
@@ -224,6 +246,10 @@ impl Filtering {
                     outcome.keep.get_or_insert_default();
                 }
             }
+            let later = &outcome.filings[outcome.filings_before_keep..];
+            is_keep_outdone = later
+                .iter()
+                .any(|it| canonical_name(&it.folder) == self.folder);
             for filing in outcome.filings {
                 let is_meant = |name: &str| {
                     filing
@@ -242,12 +268,15 @@ impl Filtering {
                     filing.creates.then_some(uses),
                 );
             }
-            keep = outcome
-                .keep
-                .map(|flags| [std::mem::take(earlier_flags), flags].concat());
+            keep = outcome.keep;
         }
-        if let Some(flags) = keep {
+        if let Some(flags) = keep.filter(|_| !is_keep_outdone) {
             add(&mut filings, &self.folder, flags, None);
+        }
+        let is_filed = filings.iter().any(|it| !it.flags.has(Flags::DELETED));
+        for (duplicates, tracked) in &tracked {
+            let notes = duplicates.notes(tracked, is_filed);
+            (remarks.later_changes).extend(notes);
         }
         Ok(Verdict::File(filings, redirects, remarks))
     }
@@ -278,13 +307,11 @@ impl Filtering {
                 facts.duplicates.clone_from(&duplicates.found);
                 continue;
             }
-            if let Some(known) = &mut facts.aliases
-                && !outcome.possible_aliases.is_empty()
-                && !std::mem::replace(&mut knows_aliases, true)
+            if !outcome.possible_aliases.is_empty() && !std::mem::replace(&mut knows_aliases, true)
             {
                 let found = self.aliases_among(service, &outcome.possible_aliases).await;
                 if !found.is_empty() {
-                    known.extend(found);
+                    facts.aliases.get_or_insert_default().extend(found);
                     continue;
                 }
             }
@@ -334,20 +361,21 @@ impl Filtering {
                 unix_seconds: facts.unix_seconds,
                 duplicates: &facts.duplicates,
                 spam_scale: spam_scale.as_deref(),
+                flags: &facts.flags,
                 included: &[],
             };
-            script.run(&message, fuel)
+            contain(|| script.run(&message, fuel))
         };
         let (turn, mut result) = (settings.turns.take(account).await?, None);
         if is_short {
-            result = Some(turn.short(|| run(INLINE_FUEL)).await);
+            result = turn.short(|| run(INLINE_FUEL)).await;
             result.take_if(|it| {
                 it.as_ref()
                     .is_err_and(|it| it.problem == Problem::TooCostly)
             });
         }
         if result.is_none() {
-            result = turn.long(move || run(MAX_FUEL)).await?;
+            result = turn.long(move || run(MAX_FUEL)).await?.flatten();
         }
         Ok(result)
     }

@@ -16,7 +16,7 @@ use futures_util::stream::{self, StreamExt};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::relay::Failure;
-use super::sending::{DAY_SECONDS, REDIRECT_KEPT_SECONDS, redirect_once};
+use super::sending::{DAY_SECONDS, Occasion, REDIRECT_KEPT_SECONDS, redirect_once};
 use super::{Memory, Settings};
 use crate::{MailService, pace};
 
@@ -68,12 +68,12 @@ async fn retry(
         Some(relay) => {
             redirect_once(
                 service,
-                relay,
+                &relay.patient(),
                 account,
                 &redirect,
                 [&message, b""],
                 now,
-                may_lack_note,
+                Occasion::Retry { may_lack_note },
             )
             .await?
         }

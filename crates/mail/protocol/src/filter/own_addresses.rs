@@ -15,19 +15,24 @@ const MAX_LOOKUPS: usize = 4;
 const ALIAS_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Filtering {
+    /// Enough of the message to tell where it has been.
+    pub(super) fn start_of<'a>(&'a self, content: &'a Content) -> Message<'a> {
+        Message {
+            recipient: &self.recipient,
+            account: self.own_address.as_str(),
+            delimiters: &self.delimiters,
+            content: &content.kept[..content.kept.len().min(INLINE_BYTES)],
+            ..Message::default()
+        }
+    }
+
     /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.
     pub(super) async fn namesakes(
         &self,
         service: &impl MailService,
         content: &Content,
     ) -> Result<Vec<String>, Refusal> {
-        let message = Message {
-            recipient: &self.recipient,
-            account: self.own_address.as_str(),
-            delimiters: &self.delimiters,
-            content: &content.kept[..content.kept.len().min(INLINE_BYTES)],
-            ..Message::default()
-        };
+        let message = self.start_of(content);
         let own_bytes = message.account.rfind('@').unwrap_or_default();
         let mut namesakes = Vec::new();
         for address in Vec::from_iter(message.earlier_deliveries().take(MAX_LOOKUPS)) {
@@ -57,21 +62,30 @@ impl Filtering {
         addresses: &[String],
     ) -> Vec<String> {
         let profile = |address: Address, id| async move {
-            (service
+            service
                 .ask(&address, Operation::Query(Query::Profile(id)))
-                .await)
-                .ok()
+                .await
         };
         let lookups = Vec::from_iter(addresses.iter().cloned().map(|address| {
             tokio::time::timeout(ALIAS_LOOKUP_TIMEOUT, async move {
-                match profile(address.parse().ok()?, None).await? {
-                    Answer::Alias(alias) if alias.account == self.account => {
-                        profile(alias.account, Some(alias.id))
-                            .await
-                            .and(Some(address))
+                // As in LMTP, the longest name that is anybody's wins.
+                let (local, domain) = address.rsplit_once('@')?;
+                let cuts = local.rmatch_indices(|it| self.delimiters.contains(it));
+                let ends = [local.len()].into_iter().chain(cuts.map(|it| it.0));
+                for end in Vec::from_iter(ends.take(MAX_LOOKUPS)) {
+                    let name: Address = format!("{}@{domain}", &local[..end]).parse().ok()?;
+                    match profile(name.clone(), None).await {
+                        Err(Refusal::NoSuchAccount) => {}
+                        Ok(Answer::Alias(alias)) if alias.account == self.account => {
+                            return profile(alias.account, Some(alias.id))
+                                .await
+                                .ok()
+                                .and(Some(address));
+                        }
+                        _ => return (name == self.account).then_some(address),
                     }
-                    _ => None,
                 }
+                None
             })
         }));
         (join_all(lookups).await.into_iter().flatten().flatten()).collect()

@@ -16,6 +16,8 @@ use crate::pace;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For all that comes before the final dot, and again for the reply to that.
 const STAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the reply to the final dot, if no mail server waits meanwhile (RFC 5321, section 4.5.3.2.6).
+const PATIENT_END_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 const MAX_REPLY_BYTES: u64 = 16 << 10;
 const WRITTEN_AT_ONCE_BYTES: usize = 32 << 10;
 
@@ -26,6 +28,7 @@ pub struct Relay {
     /// This node's.
     pub hostname: String,
     connections: Arc<Semaphore>,
+    end_timeout: Duration,
     pub(super) late_responses: LateResponses,
 }
 
@@ -61,6 +64,15 @@ impl Relay {
             hostname,
             connections: Semaphore::new(Self::MAX_CONNECTIONS).into(),
             late_responses: LateResponses::default(),
+            end_timeout: STAGE_TIMEOUT,
+        }
+    }
+
+    /// The same relay, with all the time that it may need to take a message. To give up sooner sends it twice.
+    pub(super) fn patient(&self) -> Self {
+        Self {
+            end_timeout: PATIENT_END_TIMEOUT,
+            ..self.clone()
         }
     }
 
@@ -75,7 +87,7 @@ impl Relay {
             Ok(connection.offer(&self.hostname, letter).await)
         })
         .await??;
-        let end = within(STAGE_TIMEOUT, connection.ask(".\r\n")).await;
+        let end = within(self.end_timeout, connection.ask(".\r\n")).await;
         _ = connection.0.get_ref().try_write(b"QUIT\r\n");
         expect(250, end.map_err(Failure::Unanswered)?.0)
     }

@@ -9,6 +9,7 @@ use candor_mail::{
     Address, Answer, Change, Operation, Redirect, Refusal, Sending, SendingId, SendingStep,
 };
 use candor_sieve::{Outcome, Response};
+use tokio::time::Instant;
 
 use super::relay::{Failure, Letter};
 use super::{Content, Filtering, Relay};
@@ -19,6 +20,9 @@ pub(super) const DAY_SECONDS: u64 = 24 * 60 * 60;
 pub(super) const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
 /// A response that takes the relay longer goes on alone, as do all others meanwhile.
 const RESPONSE_WAIT: Duration = Duration::from_secs(2);
+/// A sending in doubt may be under way, for another address of the account. It gets this long to end.
+const OTHER_SENDING_TIMEOUT: Duration = Duration::from_secs(10);
+const OTHER_SENDING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
 const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
 
@@ -34,6 +38,15 @@ pub(super) struct Sender<'a, S> {
 pub(super) struct Unsent {
     pub for_now: Vec<Redirect>,
     pub is_any_refused: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    Delivery,
+    /// From the outbox. It is marked as a repeat if the account may lack the note of an earlier sending.
+    Retry {
+        may_lack_note: bool,
+    },
 }
 
 fn short(hash: blake3::Hash) -> [u8; 16] {
@@ -78,7 +91,7 @@ impl<S: MailService> Sender<'_, S> {
                 &redirect,
                 message,
                 now,
-                false,
+                Occasion::Delivery,
             )
             .await?
             {
@@ -127,7 +140,14 @@ impl<S: MailService> Sender<'_, S> {
         let mark = if is_in_doubt { REPEAT_FIELD } else { "" };
         let text = [mark, &fields, &response.message].concat();
         let (relay, to) = (self.relay.clone(), response.to.clone());
+        let (service, owner) = (self.service.clone(), account.clone());
         let mut sending = Box::pin(async move {
+            if is_in_doubt {
+                if ends_elsewhere(&service, &owner, id, step).await {
+                    return Ok(());
+                }
+                warn_of_repeat(&owner);
+            }
             let (from, parts) = ("", vec![text.as_bytes()]);
             relay
                 .send(&Letter {
@@ -164,7 +184,6 @@ impl<S: MailService> Sender<'_, S> {
 }
 
 /// `message` begins with its trace. The outer error is the database's, and the inner the relay's.
-/// It is marked as a repeat also if the account `may_lack_note` of an earlier sending.
 pub(super) async fn redirect_once(
     service: &impl MailService,
     relay: &Relay,
@@ -172,7 +191,7 @@ pub(super) async fn redirect_once(
     redirect: &Redirect,
     [start, rest]: [&[u8]; 2],
     unix_seconds: u64,
-    may_lack_note: bool,
+    occasion: Occasion,
 ) -> Result<Result<(), Failure>, Refusal> {
     let Redirect { id, cause, .. } = *redirect;
     let step = SendingStep::Begin {
@@ -183,7 +202,20 @@ pub(super) async fn redirect_once(
     let Some(is_in_doubt) = begin(service, account, id, step).await? else {
         return Ok(Ok(()));
     };
-    let mark = if is_in_doubt || may_lack_note {
+    if is_in_doubt
+        && occasion == Occasion::Delivery
+        && ends_elsewhere(service, account, id, step).await
+    {
+        return Ok(Ok(()));
+    }
+    if is_in_doubt {
+        warn_of_repeat(account);
+    }
+    let mark = if is_in_doubt
+        || occasion
+            == (Occasion::Retry {
+                may_lack_note: true,
+            }) {
         REPEAT_FIELD
     } else {
         ""
@@ -211,14 +243,31 @@ async fn begin(
     step: SendingStep,
 ) -> Result<Option<bool>, Refusal> {
     let change = Operation::Change(Change::NoteSending { id, step });
-    let is_in_doubt = match service.ask(account, change).await? {
-        Answer::Sending(Sending::Needless) => return Ok(None),
-        answer => answer != Answer::Sending(Sending::New),
-    };
-    if is_in_doubt {
-        tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
+    Ok(match service.ask(account, change).await? {
+        Answer::Sending(Sending::Needless) => None,
+        answer => Some(answer != Answer::Sending(Sending::New)),
+    })
+}
+
+/// Whether a sending in doubt turns out to have been made. A note does not say if its sender lives.
+async fn ends_elsewhere(
+    service: &impl MailService,
+    account: &Address,
+    id: SendingId,
+    step: SendingStep,
+) -> bool {
+    let deadline = Instant::now() + OTHER_SENDING_TIMEOUT;
+    while Instant::now() < deadline {
+        tokio::time::sleep(OTHER_SENDING_POLL_INTERVAL).await;
+        if begin(service, account, id, step).await == Ok(None) {
+            return true;
+        }
     }
-    Ok(Some(is_in_doubt))
+    false
+}
+
+fn warn_of_repeat(account: &Address) {
+    tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
 }
 
 /// A note that is not saved leaves the sending in doubt, which is safe.

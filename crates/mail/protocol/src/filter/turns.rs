@@ -76,11 +76,11 @@ impl Turn {
         };
         let worked = tokio::task::spawn_blocking(move || {
             let _held = (self, thread);
-            work()
+            crate::contained::contain(work)
         });
         match worked.await {
             Err(error) if error.is_cancelled() => Err(Refusal::Unavailable),
-            result => Ok(result.ok()),
+            result => Ok(result.ok().flatten()),
         }
     }
 }

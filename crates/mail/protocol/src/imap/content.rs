@@ -170,3 +170,23 @@ impl<'a, S: MailService> Content<'a, S> {
         }
     }
 }
+
+/// The bytes of a stored message, or of one that is encoded inside it.
+pub trait Source: Send {
+    /// Like [`Content::next`].
+    fn next(
+        &mut self,
+        range: &mut Range<u64>,
+        limit: usize,
+    ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send;
+}
+
+impl<S: MailService> Source for Content<'_, S> {
+    fn next(
+        &mut self,
+        range: &mut Range<u64>,
+        limit: usize,
+    ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send {
+        Content::next(self, range, limit)
+    }
+}

@@ -5,9 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::content::Content;
+use super::content::Source;
 use super::outcome::Failure;
-use crate::MailService;
 
 const BLOCK_BYTES: usize = 64 * 1024;
 
@@ -37,10 +36,7 @@ impl Blocks {
         !self.held.is_empty() || !self.unread.is_empty()
     }
 
-    pub async fn next(
-        &mut self,
-        content: &mut Content<'_, impl MailService>,
-    ) -> Result<Option<Block>, Failure> {
+    pub async fn next(&mut self, content: &mut impl Source) -> Result<Option<Block>, Failure> {
         while self.held.len() < BLOCK_BYTES
             && let Some(piece) = content.next(&mut self.unread, BLOCK_BYTES).await?
         {

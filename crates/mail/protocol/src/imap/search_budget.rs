@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
 use crate::Transport;
+use crate::contained::contain;
 use crate::imap::connection::Connection;
 use crate::imap::outcome::Failure;
 use crate::imap::per_account::PerAccount;
@@ -165,7 +166,7 @@ impl<'a> Pace<'a> {
         work: impl FnOnce(&mut Memory) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let is_little = memory.used_bytes < STEP_BYTES / 8;
-        let work = move || work(&mut { memory });
+        let work = move || contain(|| work(&mut { memory })).unwrap_or(Err(Failure::Broken));
         if is_little {
             return work();
         }

@@ -183,6 +183,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         let began = Instant::now();
         self.connection.client_time = Default::default();
         let mut _pass = None;
+        let answers_left = self.connection.pipeline.answers_left();
         let outcome = match command {
             Ok(command) => match self.admit(&command).await {
                 Ok(pass) => {
@@ -193,6 +194,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             },
             Err(failure) => Err(failure),
         };
+        if answers_left > 0 && self.connection.pipeline.answers_left() >= answers_left {
+            tracing::error!("a pipelined command has left its answer, which the next would get");
+            return Err(Failure::Broken);
+        }
         if let Some(operation) = timed {
             let took = began.elapsed().saturating_sub(self.connection.client_time);
             timings::note(operation, recording::classify(&outcome), took);
@@ -366,11 +371,12 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             Ok((account, incarnation)) => {
                 let (service, settings) = (self.service.clone(), &self.connection.settings);
                 let (client, outflow) = (self.login.describe_client(), settings.outflow.clone());
-                let (user, done) = (
+                let (mut user, done) = (
                     User::new(service, account, incarnation, client, outflow),
                     capability::text(settings, self.service.level()),
                 );
                 self.connection.out.own_namespace = user.own_namespace().await?;
+                user.expiry = self.login.expiry();
                 self.user = Some(user);
                 Ok(Done::With(done))
             }

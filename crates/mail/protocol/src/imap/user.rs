@@ -3,6 +3,7 @@ use std::sync::{Arc, OnceLock};
 use candor_events::Client;
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
 use candor_mail::{Namespace, Query, Watch};
+use tokio::time::Instant;
 
 use super::connection::{Connection, Fetcher};
 use super::outcome::Failure;
@@ -19,6 +20,8 @@ pub struct User<S> {
     pub account: Address,
     pub incarnation: Incarnation,
     pub client: Arc<Client>,
+    /// Of the token that it has logged in with. Nothing is read after that.
+    pub expiry: Option<Instant>,
     outflow: Outflow,
     reader: OnceLock<Arc<Reader>>,
 }
@@ -36,6 +39,7 @@ impl<S: MailService> User<S> {
             account,
             incarnation,
             client: client.into(),
+            expiry: None,
             outflow,
             reader: OnceLock::new(),
         }
@@ -199,6 +203,10 @@ impl<S: MailService> User<S> {
     }
 
     pub async fn call(&self, mut request: Request, held_bytes: usize) -> Result<Reply, Refusal> {
+        if self.expiry.is_some_and(|it| Instant::now() >= it) {
+            // It ends the session, which then names the true reason.
+            return Err(Refusal::PasswordChanged);
+        }
         let turn = match &mut request.operation {
             Operation::Query(query) if Reader::must_admit(query) => {
                 Some(self.reader().admit(query, held_bytes).await?)

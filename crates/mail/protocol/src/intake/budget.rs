@@ -12,6 +12,8 @@ use super::Target;
 /// An account's share is the limit divided by this. That is also the most that it can put in front
 /// of other accounts' changes at the database.
 const SHARES: usize = 16;
+/// Each of the two bounds on structures is as large as so many shares.
+const STRUCTURE_SHARES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Holder {
@@ -20,6 +22,8 @@ enum Holder {
     MailFor(Address),
     /// By its first recipient. Apart, since mail for that one alone may wait far longer.
     MailAlsoForOthers(Address),
+    /// Apart from that holder's pieces, which must never wait for a client.
+    StructuresOf(Box<Holder>),
 }
 
 /// Bounds the bytes of incoming messages that a node holds, and each account's share of them.
@@ -27,6 +31,9 @@ enum Holder {
 #[derive(Clone, Debug)]
 pub struct Budget {
     node: Arc<Semaphore>,
+    /// For the structures of unfinished messages: of sessions, and of deliveries. A structure can't be
+    /// sent ahead like a piece, so a slow client keeps this memory, and nobody waits for it.
+    structures: [Arc<Semaphore>; 2],
     shares: Arc<Mutex<HashMap<Holder, Weak<Semaphore>>>>,
     share_bytes: usize,
     patience: Duration,
@@ -49,10 +56,12 @@ impl Budget {
     /// `patience` for memory is told to try again.
     pub fn new(bytes: usize, patience: Duration) -> Self {
         let bytes = bytes.clamp(2 * PIECE_BYTES, Semaphore::MAX_PERMITS);
+        let share_bytes = (bytes / SHARES).max(2 * PIECE_BYTES);
         Self {
             node: Arc::new(Semaphore::new(bytes)),
+            structures: [(); 2].map(|()| Semaphore::new(STRUCTURE_SHARES * share_bytes).into()),
             shares: Arc::default(),
-            share_bytes: (bytes / SHARES).max(2 * PIECE_BYTES),
+            share_bytes,
             patience,
         }
     }
@@ -82,7 +91,34 @@ impl Default for Budget {
 }
 
 impl Claimant {
-    /// `bytes` is at most a piece.
+    /// The same stream's way to the memory for structures.
+    pub fn for_structure(&self) -> Self {
+        let is_delivery = !matches!(self.holder, Holder::SessionsOf(_));
+        let node = self.budget.structures[usize::from(is_delivery)].clone();
+        Self {
+            budget: Budget {
+                node,
+                ..self.budget.clone()
+            },
+            holder: Holder::StructuresOf(self.holder.clone().into()),
+        }
+    }
+
+    /// Raises the claim to `bytes`, or to a whole share if that is less. False if that is not free.
+    pub fn try_raise(&self, claim: &mut Option<Claim>, bytes: usize) -> bool {
+        let held = claim.as_ref().map_or(0, Claim::bytes);
+        let Some(more) = self.try_claim(bytes.min(self.budget.share_bytes).saturating_sub(held))
+        else {
+            return false;
+        };
+        match claim {
+            Some(claim) => claim.merge(more),
+            None => *claim = Some(more),
+        }
+        true
+    }
+
+    /// `bytes` is at most a share.
     pub fn try_claim(&self, bytes: usize) -> Option<Claim> {
         let take = |from: Arc<Semaphore>| from.try_acquire_many_owned(bytes as u32).ok();
         Some(Claim {

@@ -1,3 +1,4 @@
+use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -116,12 +117,15 @@ impl<S: MailService> Deliveries<S> {
 
 /// For a message that scripts have run on.
 impl<S: MailService> Deliveries<S> {
+    /// A message that can't be filed as a script wants is kept in its target's own folder, unless a twin's
+    /// copy is there. Such a refusal has a receipt, so no copy of that call can save the message too.
     pub async fn file(
         mut self,
         last_piece: Bytes,
         blocks: &[Block],
         structure: &Structure,
         verdicts: &[Verdict],
+        twins: &[usize],
     ) -> Vec<Result<Vec<Place>, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
         let mut calls = Vec::new();
@@ -129,25 +133,64 @@ impl<S: MailService> Deliveries<S> {
             let last_piece = last_piece.clone();
             calls.push(async move {
                 let (filings, redirects) = match (verdict, delivery.outcome.take()) {
-                    (Verdict::Defer(refusal), _) => return Err(refusal.clone()),
-                    (Verdict::Reject(_), _) => return Ok(Vec::new()),
+                    (Verdict::Defer(refusal), _) => return Some(Err(refusal.clone())),
+                    (Verdict::Reject(_), _) => return Some(Ok(Vec::new())),
                     (Verdict::File(filings, redirects, _), _)
                         if filings.is_empty() && redirects.is_empty() =>
                     {
-                        return Ok(Vec::new());
+                        return Some(Ok(Vec::new()));
                     }
-                    (_, Some(outcome)) => return outcome.map(|_| Vec::new()),
+                    (_, Some(outcome)) => return Some(outcome.map(|_| Vec::new())),
                     (Verdict::File(filings, redirects, _), None) => {
                         (filings.clone(), redirects.clone())
                     }
-                    (Verdict::Keep, None) => Default::default(),
+                    (Verdict::Keep, None) => (vec![delivery.own_folder()], Vec::new()),
                 };
                 let message = delivery.message(uploaded, last_piece, blocks, structure);
-                delivery.file(service, filings, redirects, message).await
+                match delivery.file(service, filings, redirects, message).await {
+                    Err(refusal)
+                        if !refusal.is_temporary() && !matches!(verdict, Verdict::Keep) =>
+                    {
+                        let account = &delivery.target.account;
+                        tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
+                        None
+                    }
+                    result => Some(result),
+                }
             });
         }
         let at_once = calls_at_once(last_piece.len());
-        stream::iter(calls).buffered(at_once).collect().await
+        let mut results: Vec<_> = stream::iter(calls).buffered(at_once).collect().await;
+        // In each round, one of each set of twins is kept. The others then see what has become of it.
+        while results.iter().any(Option::is_none) {
+            let (mut calls, mut keeping) = (Vec::new(), HashSet::new());
+            for (place, delivery) in self.list.iter_mut().enumerate() {
+                if let (None, Verdict::File(_, redirects, _)) = (&results[place], &verdicts[place])
+                    && keeping.insert(twins[place])
+                {
+                    let of_twins = results.iter().zip(twins).filter(|it| *it.1 == twins[place]);
+                    let mut places = of_twins.flat_map(|it| it.0).flatten().flatten();
+                    let copy = places
+                        .find(|it| it.folder == delivery.target.folder)
+                        .cloned();
+                    let last_piece = last_piece.clone();
+                    calls.push(async move {
+                        let message = delivery.message(uploaded, last_piece, blocks, structure);
+                        (
+                            place,
+                            delivery
+                                .keep(service, copy, redirects.clone(), message)
+                                .await,
+                        )
+                    });
+                }
+            }
+            let kept: Vec<_> = stream::iter(calls).buffered(at_once).collect().await;
+            for (place, result) in kept {
+                results[place] = Some(result);
+            }
+        }
+        results.into_iter().flatten().collect()
     }
 }
 
@@ -255,8 +298,32 @@ impl Delivery {
         self.outcome = Some(outcome);
     }
 
-    /// A refusal that is not temporary has a receipt, so no copy of that call can save the message
-    /// too. With nowhere else to go, or after such a refusal, the message goes to the target's own folder.
+    fn own_folder(&self) -> Filing {
+        Filing {
+            folder: self.target.folder.clone(),
+            flags: Flags::default(),
+            creates: None,
+        }
+    }
+
+    async fn keep(
+        &mut self,
+        service: &impl MailService,
+        copy_of_twin: Option<Place>,
+        redirects: Vec<Redirect>,
+        message: NewMessage,
+    ) -> Result<Vec<Place>, Refusal> {
+        let Some(copy) = copy_of_twin else {
+            return self
+                .file(service, vec![self.own_folder()], redirects, message)
+                .await;
+        };
+        if !redirects.is_empty() {
+            self.file(service, Vec::new(), redirects, message).await?;
+        }
+        Ok(vec![copy])
+    }
+
     async fn file(
         &mut self,
         service: &impl MailService,
@@ -264,47 +331,15 @@ impl Delivery {
         redirects: Vec<Redirect>,
         message: NewMessage,
     ) -> Result<Vec<Place>, Refusal> {
-        let mut folders = Vec::from_iter(filings.iter().map(|it| it.folder.clone()));
-        let mut result = None;
-        if !filings.is_empty() || !redirects.is_empty() {
-            let change = Change::File {
-                filings,
-                redirects: redirects.clone(),
-                message: message.clone(),
-            };
-            match service.call(self.request(change, None)).await {
-                Err(refusal) if !refusal.is_temporary() => {
-                    let account = &self.target.account;
-                    tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
-                }
-                other => result = Some(other),
-            }
-        }
-        let folder = self.target.folder.clone();
-        let reply = match result {
-            Some(result) => result?,
-            None => {
-                folders = vec![folder.clone()];
-                let change = if redirects.is_empty() {
-                    Change::Append { folder, message }
-                } else {
-                    let filings = vec![Filing {
-                        folder,
-                        flags: Flags::default(),
-                        creates: None,
-                    }];
-                    Change::File {
-                        filings,
-                        redirects,
-                        message,
-                    }
-                };
-                service.call(self.request(change, None)).await?
-            }
+        let folders = Vec::from_iter(filings.iter().map(|it| it.folder.clone()));
+        let change = Change::File {
+            filings,
+            redirects,
+            message,
         };
+        let reply = service.call(self.request(change, None)).await?;
         self.upload = None;
         let uid_at = |at: usize| match &reply.answer {
-            Answer::Appended { uid, .. } => Some(uid.0),
             Answer::Filed(uids) => uids.get(at).map(|it| it.0),
             _ => None,
         };

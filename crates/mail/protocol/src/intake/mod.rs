@@ -15,15 +15,19 @@ use candor_mail::{
 };
 use candor_mime::Scanner;
 
+use crate::contained::contain;
 use crate::filter::Verdict;
 use crate::{MailService, pace};
 pub use batch::Batch;
 pub use budget::Budget;
+use budget::{Claim, Claimant};
 use deliveries::Deliveries;
 use pieces::Pieces;
 pub use series::Series;
 
 const SCANNED_AT_ONCE_BYTES: usize = 16 * 1024;
+/// No more than a command may cost. Usual mail has less, and is never put off for its structure.
+const UNCLAIMED_STRUCTURE_BYTES: usize = 64 * 1024;
 
 const _: () = assert!(candor_mime::MAX_ENCODED_BYTES <= MAX_STRUCTURE_BYTES);
 
@@ -53,6 +57,8 @@ pub struct Saved {
 /// If it is dropped before [`Self::finish`], nothing is saved, and what was uploaded is abandoned.
 pub struct Intake<S: MailService> {
     scanner: Scanner,
+    structure_claimant: Claimant,
+    structure_claim: Option<Claim>,
     targets: usize,
     pieces: Pieces<S>,
 }
@@ -63,6 +69,8 @@ impl<S: MailService> Intake<S> {
         let claimant = budget.claimant(&targets);
         let mut intake = Self {
             scanner: Scanner::new(),
+            structure_claimant: claimant.for_structure(),
+            structure_claim: None,
             targets: targets.len(),
             pieces: Pieces::new(claimant, Deliveries::new(service, targets)),
         };
@@ -77,10 +85,27 @@ impl<S: MailService> Intake<S> {
         if self.pieces.is_wanted() {
             for slice in bytes.chunks(SCANNED_AT_ONCE_BYTES) {
                 pace::spend(slice.len()).await;
-                self.scanner.feed(slice);
+                if !self.scan(slice) {
+                    (self.scanner, self.structure_claim) = (Scanner::new(), None);
+                    return self.pieces.put_off().await;
+                }
             }
             self.pieces.write(bytes).await;
         }
+    }
+
+    /// False if the message must be put off.
+    fn scan(&mut self, bytes: &[u8]) -> bool {
+        if contain(|| self.scanner.feed(bytes)).is_none() {
+            return false;
+        }
+        let held = self.scanner.held_bytes();
+        let has_room = held <= UNCLAIMED_STRUCTURE_BYTES
+            || (self.structure_claimant).try_raise(&mut self.structure_claim, held);
+        if !has_room {
+            tracing::warn!("no memory is free for an incoming message's many parts; it is put off");
+        }
+        has_room
     }
 
     /// Every wait for the client must go through this, which frees the message's memory in time.
@@ -96,9 +121,8 @@ impl<S: MailService> Intake<S> {
     /// The same, with the message's Message-ID.
     pub(crate) async fn save(mut self) -> (Option<Bytes>, Vec<Result<Saved, Refusal>>) {
         let blocks = self.pieces.end_packing();
-        match self.pieces.finish().await {
-            Ok(rest) => {
-                let structure = self.scanner.finish();
+        match with_structure(self.pieces.finish().await, self.scanner) {
+            Ok((rest, structure)) => {
                 let message_id = structure.envelope.message_id.clone();
                 let saving = rest.deliveries.append(rest.last_piece, &blocks, structure);
                 (message_id, saving.await)
@@ -107,19 +131,31 @@ impl<S: MailService> Intake<S> {
         }
     }
 
-    /// Like [`Self::save`], with a verdict for each target.
+    /// Like [`Self::save`], with a verdict for each target. Those with the same number in `twins` want
+    /// one copy between them.
     pub(crate) async fn file(
         mut self,
         verdicts: &[Verdict],
+        twins: &[usize],
     ) -> (Option<Bytes>, Vec<Result<Vec<Place>, Refusal>>) {
         let blocks = self.pieces.end_packing();
-        match self.pieces.finish().await {
-            Ok(rest) => {
-                let structure = self.scanner.finish();
-                let filing = (rest.deliveries).file(rest.last_piece, &blocks, &structure, verdicts);
+        match with_structure(self.pieces.finish().await, self.scanner) {
+            Ok((rest, structure)) => {
+                let filing =
+                    (rest.deliveries).file(rest.last_piece, &blocks, &structure, verdicts, twins);
                 (structure.envelope.message_id.clone(), filing.await)
             }
             Err(refusal) => (None, vec![Err(refusal); self.targets]),
         }
     }
+}
+
+fn with_structure<T>(
+    rest: Result<T, Refusal>,
+    scanner: Scanner,
+) -> Result<(T, candor_mime::Structure), Refusal> {
+    Ok((
+        rest?,
+        contain(|| scanner.finish()).ok_or(Refusal::Unavailable)?,
+    ))
 }

@@ -79,13 +79,18 @@ impl<S: MailService> Pieces<S> {
                 Err(NoRoom::MustGo) => self.release_memory().await,
                 Err(NoRoom::Exhausted) => {
                     tracing::warn!("no memory came free for an incoming message; it is put off");
-                    self.piece.take();
-                    if let Some(mut deliveries) = self.take_deliveries().await {
-                        deliveries.refuse_the_rest(Refusal::Unavailable);
-                        self.stage = Stage::Ready(deliveries);
-                    }
+                    self.put_off().await;
                 }
             }
+        }
+    }
+
+    /// Every target is told to try again, and no more bytes are taken.
+    pub async fn put_off(&mut self) {
+        self.piece.take();
+        if let Some(mut deliveries) = self.take_deliveries().await {
+            deliveries.refuse_the_rest(Refusal::Unavailable);
+            self.stage = Stage::Ready(deliveries);
         }
     }
 

@@ -1,10 +1,10 @@
 //! The end of a delivery for which a script runs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{Flags, Operation, Refusal};
+use candor_mail::{Filing, Flags, MAX_FILINGS, Operation, Refusal, Request};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
@@ -15,6 +15,8 @@ use crate::filter::{Filtering, Settings, Transcript, Verdict};
 use crate::intake::Intake;
 
 const MAX_ACCOUNTS_AT_ONCE: usize = 16;
+/// By the site's script and by its account's.
+const MAX_REDIRECTS_OF_RECIPIENT: usize = 2 * candor_sieve::MAX_REDIRECTS;
 /// A recipient whose scripts have not begun by then is put off, and the others get their replies.
 const FILTERING_TIMEOUT: Duration = Duration::from_secs(20);
 const LATER_CHANGES_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,14 +61,30 @@ pub(super) async fn file<S: MailService>(
     done.sort_unstable_by_key(|(place, _)| *place);
     let (mut verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
-    let shared = share_copies(recipients, &mut verdicts);
-    let (message_id, mut results) = intake.file(&verdicts).await;
+    let twins = twins(recipients);
+    let shared = share_copies(&twins, &mut verdicts);
+    let carried = hand_redirects_to_filers(&twins, &mut verdicts);
+    let (message_id, mut results) = intake.file(&verdicts, &twins).await;
+    for (result, recipient) in results.iter_mut().zip(recipients) {
+        // The address may have another account by now, which the next try will find.
+        if recipient.incarnation.is_some() && matches!(result, Err(Refusal::NoSuchAccount)) {
+            *result = Err(Refusal::Unavailable);
+        }
+    }
+    for (place, filer) in carried {
+        if results[filer].is_err() {
+            results[place] = Err(Refusal::Unavailable);
+        }
+    }
     for &(place, twin) in &shared {
         if results[twin].is_err() {
             results[place] = results[twin].clone();
         }
     }
-    make_later_changes(service, &verdicts, |place| results[place].is_ok()).await;
+    make_later_changes(service, recipients, &verdicts, |place| {
+        results[place].is_ok()
+    })
+    .await;
     let fates = verdicts.into_iter().zip(results).map(|pair| match pair {
         (Verdict::Reject(line), _) => Fate::Rejected(line),
         (_, Err(refusal)) => Fate::Refused(refusal),
@@ -89,43 +107,100 @@ pub(super) async fn file<S: MailService>(
     (message_id, fates)
 }
 
-/// A folder gets one copy for all the addresses of its account. So this takes out each filing that
-/// an earlier twin makes too, and gives the places of both: the later is saved only if the earlier is.
-fn share_copies(recipients: &[Recipient], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
-    let (mut shared, mut filers) = (Vec::new(), HashMap::<_, Vec<usize>>::new());
-    for (place, (recipient, verdict)) in recipients.iter().zip(verdicts).enumerate() {
-        let (Verdict::File(filings, ..), Some(_)) = (verdict, recipient.incarnation) else {
+/// For each recipient, the place of the first that is its twin, or else its own.
+fn twins(recipients: &[Recipient]) -> Vec<usize> {
+    let mut firsts = HashMap::<_, Vec<usize>>::new();
+    let first_of = |(place, recipient): (usize, &Recipient)| {
+        let firsts = firsts.entry(recipient.account.clone()).or_default();
+        let twin = (firsts.iter().copied()).find(|&it| recipients[it].is_twin_of(recipient));
+        twin.unwrap_or_else(|| {
+            firsts.push(place);
+            place
+        })
+    };
+    recipients.iter().enumerate().map(first_of).collect()
+}
+
+/// A folder gets one copy for all the addresses of its account, with the flags of all. So this takes out each
+/// filing that an earlier twin makes too, and gives the places of both: the later is saved only if the earlier is.
+fn share_copies(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
+    let (mut shared, mut filers) = (Vec::new(), HashMap::new());
+    for (place, twins) in twins.iter().enumerate() {
+        let (earlier, [Verdict::File(filings, ..), ..]) = verdicts.split_at_mut(place) else {
             continue;
         };
-        filings.retain(|filing| {
-            let is_doomed = filing.flags.system & Flags::DELETED != 0;
-            let earlier = filers
-                .entry((&recipient.account, filing.folder.clone(), is_doomed))
-                .or_default();
-            let twin = (earlier.iter().copied()).find(|&it| recipients[it].is_twin_of(recipient));
-            match twin {
-                Some(twin) => shared.push((place, twin)),
-                None => earlier.push(place),
-            }
-            twin.is_none()
-        });
+        for filing in std::mem::take(filings) {
+            let key = (
+                twins,
+                filing.folder.clone(),
+                filing.flags.has(Flags::DELETED),
+            );
+            let &mut (filer, at) = filers.entry(key).or_insert((place, filings.len()));
+            let Some(Verdict::File(theirs, ..)) = earlier.get_mut(filer) else {
+                filings.push(filing);
+                continue;
+            };
+            let Filing { flags, creates, .. } = &mut theirs[at];
+            *creates = creates.or(filing.creates);
+            flags.system |= filing.flags.system;
+            let known = HashSet::<_>::from_iter(flags.keywords.clone());
+            (flags.keywords).extend(
+                filing
+                    .flags
+                    .keywords
+                    .into_iter()
+                    .filter(|it| !known.contains(it)),
+            );
+            shared.push((place, filer));
+        }
     }
     shared
 }
 
-/// One that fails only lets a duplicate pass, so saved mail does not wait long for it.
+/// A redirect that is given up brings its message to INBOX, unless it was queued with a filing. So
+/// those of a twin that files nothing go with another's filing. This gives the places of both.
+fn hand_redirects_to_filers(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
+    let mut carried = Vec::new();
+    for place in 0..verdicts.len() {
+        let is_filer = |&other: &usize| {
+            twins[other] == twins[place]
+                && matches!(&verdicts[other], Verdict::File(filings, redirects, _)
+                    if !filings.is_empty() && redirects.len() + MAX_REDIRECTS_OF_RECIPIENT <= MAX_FILINGS)
+        };
+        if matches!(&verdicts[place], Verdict::File(filings, redirects, _) if filings.is_empty() && !redirects.is_empty())
+            && let Some(filer) = (0..verdicts.len()).find(is_filer)
+            && let Ok([Verdict::File(_, own, _), Verdict::File(_, theirs, _)]) =
+                verdicts.get_disjoint_mut([place, filer])
+        {
+            theirs.append(own);
+            carried.push((place, filer));
+        }
+    }
+    carried
+}
+
+/// One that fails only lets a duplicate pass, so saved mail does not wait long for it. An account
+/// gets none if any of its addresses is to be sent the message again.
 async fn make_later_changes(
     service: &impl MailService,
+    recipients: &[Recipient],
     verdicts: &[Verdict],
     is_saved: impl Fn(usize) -> bool,
 ) {
+    let unsaved = (0..recipients.len()).filter(|&place| !is_saved(place));
+    let unsaved = HashSet::<_>::from_iter(unsaved.map(|place| &recipients[place].account));
     let mut calls = Vec::new();
-    for (place, verdict) in verdicts.iter().enumerate() {
+    for (recipient, verdict) in recipients.iter().zip(verdicts) {
         if let Verdict::File(.., remarks) = verdict
-            && is_saved(place)
+            && !unsaved.contains(&recipient.account)
         {
-            for (account, change) in &remarks.later_changes {
-                calls.push(service.ask(account, Operation::Change(change.clone())));
+            for change in &remarks.later_changes {
+                calls.push(service.call(Request {
+                    account: recipient.account.clone(),
+                    incarnation: recipient.incarnation,
+                    operation: Operation::Change(change.clone()),
+                    watch: None,
+                }));
             }
         }
     }

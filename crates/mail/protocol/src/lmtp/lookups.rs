@@ -20,6 +20,9 @@ const MAX_LENGTH_DIGITS: usize = 4;
 /// Postfix sends about 30.
 const MAX_POLICY_LINES: usize = 256;
 const READ_BYTES: usize = 2048;
+/// Postfix folds a map's key in full. To Candor these letters differ.
+const FOLDED_LETTERS: [(&str, &str); 2] = [("ss", "ß"), ("σ", "ς")];
+const MAX_UNFOLDED: usize = 32;
 const NO_OBJECTION: &str = "DUNNO";
 
 /// Serves one mail server until it leaves or breaks the protocol.
@@ -98,7 +101,14 @@ impl<T: Transport, S: MailService> Session<T, S> {
             self.put_netstring("PERM The only map is called recipients");
             return Ok(());
         };
-        match rcpt_reply(&self.service, &self.settings, unquoted(key), 0).await {
+        let mut reply = Reply::NO_SUCH_USER;
+        for address in unquoted(key).map(unfolded).unwrap_or_default() {
+            reply = rcpt_reply(&self.service, &self.settings, Some(address), 0).await;
+            if reply != Reply::NO_SUCH_USER {
+                break;
+            }
+        }
+        match reply {
             Reply::RECIPIENT_OK | Reply::OVER_QUOTA => self.put_netstring("OK exists"),
             Reply::NO_SUCH_USER => self.put_netstring("NOTFOUND "),
             Reply(line) => self.put_netstring(&format!("TEMP {line}")),
@@ -146,6 +156,29 @@ impl<T: Transport, S: MailService> Session<T, S> {
     }
 }
 
+/// The key, and then the addresses that Postfix may have folded to it, those with fewer such letters first.
+fn unfolded(key: String) -> Vec<String> {
+    let (mut found, mut next) = (vec![key], 0);
+    while let Some(address) = found.get(next).cloned() {
+        for (folded, letter) in FOLDED_LETTERS {
+            let places = address
+                .char_indices()
+                .filter(|&(at, _)| address[at..].starts_with(folded));
+            for (at, _) in places {
+                if found.len() == MAX_UNFOLDED {
+                    return found;
+                }
+                let other = [&address[..at], letter, &address[at + folded.len()..]].concat();
+                if !found.contains(&other) {
+                    found.push(other);
+                }
+            }
+        }
+        next += 1;
+    }
+    found
+}
+
 /// Takes the steps of a RCPT that is its message's only one. `None` is an address that is not UTF-8.
 async fn rcpt_reply(
     service: &impl MailService,
@@ -171,16 +204,29 @@ mod tests {
 
     use super::*;
 
-    /// Refuses so for `ann+news@`. Any other address has no account.
+    /// Refuses so for two addresses. Any other address has no account.
     #[derive(Clone)]
     struct Refusing(Refusal);
 
     impl MailService for Refusing {
         async fn call(&self, request: Request) -> Result<candor_mail::Reply, Refusal> {
             Err(match request.account.as_str() {
-                "ann+news@x.test" => self.0.clone(),
+                "ann+news@x.test" | "hess.weiß@straße.test" => self.0.clone(),
                 _ => Refusal::NoSuchAccount,
             })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_postfix_has_folded_finds_its_address() {
+        for (key, answer) in [
+            ("hess.weiss@strasse.test", ":OK "),
+            ("weiss@strasse.test", ":NOTFOUND "),
+        ] {
+            let (input, mut output) = (format!("{}:recipients {key},", key.len() + 11), Vec::new());
+            let stream = tokio::io::join(input.as_bytes(), &mut output);
+            serve(stream, Default::default(), Refusing(Refusal::OverQuota)).await;
+            assert!(String::from_utf8(output).unwrap().contains(answer), "{key}");
         }
     }
 

@@ -3,7 +3,9 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal};
+use candor_mail::{
+    Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal, Request,
+};
 
 use super::Settings;
 use crate::MailService;
@@ -14,7 +16,7 @@ const MAX_TRACED_BYTES: usize = 320;
 
 pub(super) struct Recipient {
     pub account: Address,
-    /// For mail to an alias, which must not reach an account that is made at that address meanwhile.
+    /// For mail to an alias, and for an account's script. Neither may reach an account that is made at that address meanwhile.
     pub incarnation: Option<Incarnation>,
     pub folder: String,
     pub named_at: Instant,
@@ -34,8 +36,9 @@ struct Found {
     account: Address,
     script: Option<Bytes>,
     namespace: Namespace,
-    /// If it may have aliases: its incarnation, and any new name.
+    /// Its incarnation, and any new name. They are known if it has a script, or may have aliases.
     identity: Option<(Incarnation, Option<Address>)>,
+    has_aliases: bool,
 }
 
 impl Found {
@@ -56,10 +59,11 @@ impl Found {
             Some(name) if has_folder(service, &account, name).await? => name,
             _ => INBOX,
         };
+        let is_pinned = account != *asked || self.script.is_some();
         let mut scripts = (settings.filter.scripts(service, &account, self.script)).await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
         Ok(Recipient {
-            incarnation: incarnation.filter(|_| account != *asked),
+            incarnation: incarnation.filter(|_| is_pinned),
             account,
             folder: folder.into(),
             named_at,
@@ -67,7 +71,7 @@ impl Found {
             base,
             detail: detail.into(),
             new_name: new_name.flatten(),
-            has_aliases: incarnation.is_some(),
+            has_aliases: self.has_aliases,
             scripts,
         })
     }
@@ -198,12 +202,24 @@ async fn find_with_room(
         account = alias.account;
         answer = service.ask(&account, Operation::Query(query)).await;
     }
+    let mut pinned = None;
+    if let Ok(Answer::Recipient {
+        script: Some(_), ..
+    }) = answer
+    {
+        answer = Box::pin(ask_one_account(service, &account, &mut pinned)).await;
+        // It has only just gone, and the next try will find out whether that is certain.
+        if matches!(answer, Err(Refusal::NoSuchAccount)) {
+            return Err(Refusal::Unavailable);
+        }
+    }
+    let has_aliases = matches!(answer, Ok(Answer::NamedRecipient { .. }));
     let (quota, script, namespace, identity) = match answer {
         Ok(Answer::Recipient {
             quota,
             script,
             namespace,
-        }) => (quota, script, namespace, None),
+        }) => (quota, script, namespace, pinned.map(|it| (it, None))),
         Ok(Answer::NamedRecipient {
             quota,
             script,
@@ -211,7 +227,8 @@ async fn find_with_room(
             identity,
         }) => (quota, script, namespace, Some(*identity)),
         Ok(_) => return Err(Refusal::Unavailable),
-        Err(Refusal::NoSuchAccount) => return Ok(None),
+        // An alias whose account is gone is still not the shorter name's.
+        Err(Refusal::NoSuchAccount) if account == *address => return Ok(None),
         Err(other) => return Err(other),
     };
     // Not even an exact fit leaves room for the trace fields.
@@ -223,7 +240,30 @@ async fn find_with_room(
         script,
         namespace,
         identity,
+        has_aliases,
     }))
+}
+
+/// A plain answer does not say whose script it brings. So this asks again, of the account that is `pinned`.
+async fn ask_one_account(
+    service: &impl MailService,
+    account: &Address,
+    pinned: &mut Option<Incarnation>,
+) -> Result<Answer, Refusal> {
+    let Answer::Account(_, incarnation) = service
+        .ask(account, Operation::Query(Query::Account))
+        .await?
+    else {
+        return Err(Refusal::Unavailable);
+    };
+    *pinned = Some(incarnation.without_login());
+    let request = Request {
+        account: account.clone(),
+        incarnation: *pinned,
+        operation: Operation::Query(Query::Recipient),
+        watch: None,
+    };
+    Ok(service.call(request).await?.answer)
 }
 
 async fn has_folder(

@@ -354,6 +354,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         }
         let filtering = |(recipient, target): (&Recipient, &Target)| Filtering {
             account: recipient.account.clone(),
+            incarnation: recipient.incarnation,
             own_address: recipient.own_address().clone(),
             known_aliases: recipient.known_aliases(),
             sender: String::from_utf8_lossy(&transaction.sender).into(),

@@ -1,5 +1,6 @@
 //! ManageSieve (RFC 5804). An `OK` to a change means saved, and `NO (TRYLATER)` means try again.
 
+mod strangers;
 mod syntax;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::imap::Shedding;
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
 use crate::{Denial, Login, MailService, Tls, Transport};
+pub use strangers::Strangers;
 use syntax::{Status, literal, read_words, string};
 
 /// From connecting until the client has logged in.
@@ -38,6 +40,7 @@ pub struct Settings {
     pub turns: Turns,
     /// The same as for IMAP.
     pub shedding: Shedding,
+    pub strangers: Strangers,
 }
 
 struct Session<T, S, L> {
@@ -46,6 +49,7 @@ struct Session<T, S, L> {
     service: S,
     login: L,
     login_deadline: Instant,
+    stranger: Option<std::sync::Arc<strangers::Stranger>>,
     user: Option<(Address, Incarnation)>,
 }
 
@@ -57,7 +61,10 @@ pub async fn serve(
     login: impl Login,
 ) {
     let _counted = settings.shedding.count_session();
+    let stranger = settings.strangers.add();
+    let dismissal = stranger.dismissal.clone();
     let mut session = Session {
+        stranger: Some(stranger),
         connection: Connection::new(stream, WRITE_TIMEOUT).with_lines_of(MAX_RESPONSE_BYTES),
         settings,
         service,
@@ -65,7 +72,10 @@ pub async fn serve(
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
         user: None,
     };
-    let Err(ending) = session.run().await;
+    let Err(ending) = tokio::select! {
+        ended = session.run() => ended,
+        () = dismissal.notified() => return,
+    };
     match ending {
         Ending::TimedOut if session.login.has_expired() => {
             (session.connection).put_line("BYE \"The token has expired; log in again\"");
@@ -88,6 +98,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
     async fn run(&mut self) -> Result<std::convert::Infallible, Ending> {
         let (mut status, mut errors) = (self.capabilities(), 0);
         loop {
+            self.stranger.take_if(|_| self.user.is_some());
             self.connection.put_line(&status.0);
             errors += usize::from(self.user.is_none() && status.0.starts_with("NO"));
             if status.0.starts_with("BYE") {

@@ -104,9 +104,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             }
         };
         // The gate has let this connection in as that account, so it gets no second login.
-        let Some(seat) = self.settings.room.seat(account) else {
-            return Err(self.part_with(explain(Denial::TooManySessions)).into());
-        };
+        let seat = self.settings.room.seat(account);
         let opened = Maildrop::open(self.service.clone(), seat, incarnation).await;
         self.maildrop = Some(opened.map_err(|it| self.part_with(&format!("[SYS/TEMP] {it}")))?);
         self.connection.put_line("+OK Logged in");

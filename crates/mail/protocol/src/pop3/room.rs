@@ -1,22 +1,18 @@
-//! Bounds what a node's sessions hold, and each account's part of that.
+//! Bounds what a node's sessions hold.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use candor_mail::{Address, Refusal};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const ROOM_BYTES: usize = 512 << 20;
 const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_SESSIONS_PER_ACCOUNT: usize = 10;
 
 /// Clones share it.
 #[derive(Clone, Debug)]
 pub struct Room {
     bytes: Arc<Semaphore>,
-    sessions: Arc<Mutex<HashMap<Address, usize>>>,
 }
 
 pub(super) struct Seat {
@@ -28,22 +24,16 @@ impl Default for Room {
     fn default() -> Self {
         Self {
             bytes: Semaphore::new(ROOM_BYTES).into(),
-            sessions: Arc::default(),
         }
     }
 }
 
 impl Room {
-    pub(super) fn seat(&self, account: Address) -> Option<Seat> {
-        let mut sessions = self.sessions.lock();
-        let count = sessions.entry(account.clone()).or_default();
-        (*count < MAX_SESSIONS_PER_ACCOUNT).then(|| {
-            *count += 1;
-            Seat {
-                room: self.clone(),
-                account,
-            }
-        })
+    pub(super) fn seat(&self, account: Address) -> Seat {
+        Seat {
+            room: self.clone(),
+            account,
+        }
     }
 }
 
@@ -56,14 +46,5 @@ impl Seat {
             .acquire_many_owned(bytes.min(ROOM_BYTES) as u32);
         let claim = tokio::time::timeout(ROOM_TIMEOUT, claim).await;
         claim.ok().and_then(Result::ok).ok_or(Refusal::Busy)
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        let mut sessions = self.room.sessions.lock();
-        if let Some((account, count @ 2..)) = sessions.remove_entry(&self.account) {
-            sessions.insert(account, count - 1);
-        }
     }
 }

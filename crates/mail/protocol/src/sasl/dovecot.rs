@@ -19,6 +19,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Postfix keeps a connection while its `smtpd` lives, and makes a new one if it finds it reset.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Postfix gives an attempt up after 10 s, and makes a new connection for the next. If we hung up sooner,
+/// a balancer would pass that on as a plain close, and Postfix would fail its next client too.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 enum Attempt {
     Going(Mechanism, Exchange),
@@ -32,10 +35,13 @@ struct Session<L> {
 }
 
 /// `login` is told of each attempt's client, and checks any number of claims.
-pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, login: impl Login) {
+pub async fn serve(mut stream: impl AsyncRead + AsyncWrite + Unpin, login: impl Login) {
     let attempt = None;
-    if let Err(error) = (Session { login, attempt }).run(stream).await {
+    if let Err(error) = (Session { login, attempt }).run(&mut stream).await {
         tracing::debug!(%error, "ending a SASL session");
+        if error.kind() == ErrorKind::ResourceBusy {
+            _ = timeout(SILENCE_TIMEOUT, stream.read_u8()).await;
+        }
     }
 }
 
@@ -121,7 +127,7 @@ impl<L: Login> Session<L> {
                     return Ok(format!("OK\t{id}\tuser={user}\n"));
                 }
                 // Postfix 3.7 turns every `FAIL` into 535, which makes a mail app ask for
-                // another password. A lost connection gives 454.
+                // another password. Silence, or a lost connection, gives 454.
                 Err(Denial::Unavailable | Denial::Throttled) => {
                     return Err(ErrorKind::ResourceBusy.into());
                 }

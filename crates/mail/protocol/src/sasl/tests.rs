@@ -141,3 +141,19 @@ async fn dovecots_protocol_keeps_attempts_apart_and_hangs_up_to_say_try_again() 
     // A line without an end does not keep it reading.
     dovecot::serve(join(tokio::io::repeat(b'a'), sink()), Judge(None)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_must_wait_gets_silence_and_keeps_its_connection() {
+    let (mut postfix, stream) = tokio::io::duplex(4096);
+    let response = BASE64_STANDARD.encode("\0a@x\0later");
+    let input = format!("VERSION\t1\t0\nAUTH\t1\tPLAIN\tresp={response}\n");
+    tokio::io::AsyncWriteExt::write_all(&mut postfix, input.as_bytes())
+        .await
+        .unwrap();
+    let began = tokio::time::Instant::now();
+    dovecot::serve(stream, Judge(None)).await;
+    assert!(
+        began.elapsed().as_secs() > 10,
+        "Postfix has not given up yet"
+    );
+}

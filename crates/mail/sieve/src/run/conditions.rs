@@ -70,7 +70,7 @@ fn add_addresses<'a>(
     fuel.spend(Fuel::STEP + 4 * UNITS_PER_PARSED_BYTE * field.raw.len())?;
     let mut addresses = addresses(&field.value()).peekable();
     // What is no address can still be compared as a whole.
-    if addresses.peek().is_none() && part == AddressPart::All && !field.value().ends_with(b";") {
+    if addresses.peek().is_none() && part == AddressPart::All {
         values.push(field.value());
     }
     values.extend(addresses.filter_map(|it| part.of(&it, message).map(owned)));
@@ -250,7 +250,11 @@ impl<'a> Run<'a> {
                 values.extend(item.map(|it| owned(it.1)));
             }
             Source::Envelope(part) if name.eq_ignore_ascii_case("from") => {
-                values.extend(part_of(part, message.sender))
+                let is_quoted = message.sender.starts_with('"');
+                let unquoted = is_quoted
+                    .then(|| addresses(message.sender.as_bytes()).next())
+                    .flatten();
+                values.extend(part_of(part, unquoted.as_deref().unwrap_or(message.sender)))
             }
             Source::Envelope(part) if name.eq_ignore_ascii_case("to") => {
                 values.extend(part_of(part, message.recipient))

@@ -31,6 +31,8 @@ pub struct Outcome {
     /// The flags with which the message is kept, if it is.
     pub keep: Option<Vec<String>>,
     pub filings: Vec<Filing>,
+    /// So many of them came before the last `keep`. An implicit one counts as the first action.
+    pub filings_before_keep: usize,
     /// Each is fit for an SMTP command.
     pub redirects: Vec<String>,
     /// Some redirect was left out, since it would loop or multiply. The message is kept instead.
@@ -105,6 +107,9 @@ impl Script {
             begun: Vec::new(),
         };
         (run.fuel.spend(Fuel::STEP * run.fields.len())).map_err(|it| it.at(1))?;
+        if !message.flags.is_empty() {
+            (run.variables.set(FLAGS_VARIABLE, message.flags.join(" "))).map_err(|it| it.at(1))?;
+        }
         _ = run.block(&self.commands)?;
         if (run.keeps_implicitly || run.outcome.has_loop) && run.outcome.keep.is_none() {
             let line = self.commands.last().map_or(1, |&(line, _)| line);
@@ -169,7 +174,10 @@ impl Run<'_> {
                 }
             }
             Command::Discard => self.keeps_implicitly = false,
-            Command::Keep { flags } => self.outcome.keep = Some(self.flags(flags)?),
+            Command::Keep { flags } => {
+                self.outcome.keep = Some(self.flags(flags)?);
+                self.outcome.filings_before_keep = self.outcome.filings.len();
+            }
             Command::FileInto {
                 folder,
                 flags,
@@ -183,11 +191,15 @@ impl Run<'_> {
                     .and_then(|wanted| self.message.folders.iter().find(|it| it.has_use(wanted)));
                 let folder =
                     special.map_or_else(|| self.expand(folder), |it| Ok(it.name.clone()))?;
-                let earlier = self
-                    .outcome
-                    .filings
-                    .extract_if(.., |it| it.folder == folder)
-                    .next();
+                let Outcome {
+                    filings,
+                    filings_before_keep,
+                    ..
+                } = &mut self.outcome;
+                let earlier = filings.iter().position(|it| it.folder == folder).map(|at| {
+                    *filings_before_keep -= usize::from(at < *filings_before_keep);
+                    filings.remove(at)
+                });
                 let creates = *creates || earlier.is_some_and(|it| it.creates);
                 let flags = self.flags(flags)?;
                 self.outcome.filings.push(Filing {

@@ -26,6 +26,8 @@ const ADDRESSES_PER_SITE: u32 = 10;
 /// ManageSieve has few connections in all, so an address gets this part of its usual limit.
 const SIEVE_DIVISOR: u32 = 20;
 const SIEVE_ADDRESSES_PER_SITE: u32 = 3;
+/// Each holds a list of INBOX in memory.
+const POP3_SESSIONS_PER_ACCOUNT: u32 = 10;
 
 /// Sessions from before a change of password can linger, and must not use up the owner's seats.
 type Holder = (Address, Incarnation);
@@ -42,6 +44,7 @@ pub struct Gate<Service> {
     by_origin: Seats<Origin>,
     by_site: Seats<Origin>,
     by_account: Seats<Holder>,
+    pop3_by_account: Seats<Holder>,
     sieve_by_origin: Seats<Origin>,
     sieve_by_site: Seats<Origin>,
 }
@@ -69,7 +72,7 @@ enum Standing {
     /// On the SASL port. It only asks, and so takes no seat.
     MailServer,
     LoggedIn {
-        _seat: Seat<Holder>,
+        _seats: Vec<Seat<Holder>>,
     },
 }
 
@@ -101,6 +104,7 @@ impl<Service: MailService> Gate<Service> {
             by_origin: Seats::new(settings.connections_per_address),
             by_site: Seats::new(per_site),
             by_account: Seats::new(settings.connections_per_account),
+            pop3_by_account: Seats::new(POP3_SESSIONS_PER_ACCOUNT),
             sieve_by_origin: Seats::new(per_sieve_origin),
             sieve_by_site: Seats::new(per_sieve_origin * SIEVE_ADDRESSES_PER_SITE),
         })
@@ -144,7 +148,7 @@ impl<Service: MailService> Gate<Service> {
 }
 
 impl<Service> Visitor<Service> {
-    /// For the events, if it is not IMAP.
+    /// For the events and the limits, if it is not IMAP.
     pub fn set_protocol(&mut self, protocol: &'static str) {
         self.protocol = protocol;
     }
@@ -196,12 +200,14 @@ impl<Service: MailService> Visitor<Service> {
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
-        let Some(seat) = gate.by_account.take(&holder) else {
+        let pop3 = (self.protocol == "pop3").then_some(&gate.pop3_by_account);
+        let limits = [&gate.by_account].into_iter().chain(pop3);
+        let Some(seats) = limits.map(|it| it.take(&holder)).collect() else {
             let (client, account) = (client.address, &holder.0);
             tracing::info!(%client, %account, "an account has too many connections");
             return Err(Denial::TooManySessions);
         };
-        self.standing = Standing::LoggedIn { _seat: seat };
+        self.standing = Standing::LoggedIn { _seats: seats };
         self.expiry = expiry;
         if let Some(master) = master {
             self.master.get_or_init(|| master);

@@ -123,6 +123,17 @@ fn a_change_behind_a_long_one_outlasts_its_senders_link() {
 }
 
 #[test]
+fn a_dead_senders_change_starts_no_hold_when_the_long_one_before_it_ends() {
+    let (mut trio, _) = with_a_long_change();
+    let mut behind = trio.new_call(ANN, Operation::Change(delete_folder("Work")));
+    behind.id.origin = NodeId(7);
+    trio.submit_together(&[&behind]);
+    trio.kill(behind.id.origin);
+    trio.run_for(Duration::from_secs(5));
+    assert_eq!(trio.take_answer(&behind), Some(Err(Refusal::NotBegun)));
+}
+
+#[test]
 fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
     for change in [append(message(10)), create_folder("Work")] {
         let (mut trio, long) = with_a_long_change_near_the_quota();

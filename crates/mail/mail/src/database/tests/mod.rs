@@ -2,6 +2,7 @@ mod busy;
 mod converting;
 mod crowds;
 mod erasing;
+mod orphans;
 
 use std::time::Duration;
 

@@ -31,7 +31,7 @@ use crate::intake::Saved;
 
 #[derive(Default)]
 pub struct Pipeline {
-    /// One for each of the next commands, in order. Each takes its part before it can fail.
+    /// One for each of the next commands, in order. The session ends if one does not take its part.
     parts: VecDeque<Part>,
     /// The view's, when the parts were read.
     read_at: Option<Watch>,
@@ -52,6 +52,10 @@ impl Pipeline {
     /// Whether the next command's answer is here.
     pub fn has_next(&self) -> bool {
         !self.parts.is_empty()
+    }
+
+    pub fn answers_left(&self) -> usize {
+        self.parts.len()
     }
 
     /// Call it between commands. No answer may be older than news that the client has had.

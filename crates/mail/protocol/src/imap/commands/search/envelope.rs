@@ -48,10 +48,30 @@ fn spellings_of_subject(value: &[u8]) -> String {
 
 fn spellings_of_list(list: &[Address]) -> Option<String> {
     let (mut bare, mut quoted) = (String::new(), String::new());
+    let mut gap = "";
     for address in list {
-        let (name, spec) = (display_name(address), address_spec(address));
-        bare.extend([&name, " <", &spec, ">, "]);
-        quoted.extend(["\"", &name, "\" <", &spec, ">, "]);
+        // Many mail apps fold a line by putting a tab for a space.
+        let (name, spec) = (
+            display_name(address).replace('\t', " "),
+            address_spec(address),
+        );
+        let is_group = address.host.is_none();
+        let ways = match is_group {
+            true if address.mailbox.is_none() => [";", ";"].map(String::from),
+            true => [(); 2].map(|()| format!("{gap}{spec}:")),
+            false if name.is_empty() => [format!("{gap}<{spec}>"), format!("{gap}{spec}")],
+            false => [
+                format!("{gap}{name} <{spec}>"),
+                format!("{gap}\"{name}\" <{spec}>"),
+            ],
+        };
+        bare += &ways[0];
+        quoted += &ways[1];
+        gap = if is_group && address.mailbox.is_some() {
+            " "
+        } else {
+            ", "
+        };
     }
     if let Some(rejoined) = rejoined(list) {
         quoted.extend(["\n", &rejoined]);

@@ -1,6 +1,7 @@
 //! SEARCH, SORT and THREAD. `find` picks the messages, `sort` or `thread` arranges them, and
 //! `report` tells the client. A `Pace` sees to it that other users don't notice.
 
+mod attached;
 mod bounds;
 mod envelope;
 mod find;

@@ -8,10 +8,11 @@ use candor_mime::{
 };
 use memchr::memmem::Finder;
 
+use super::attached::{Cursor, Decoded, is_encoded_message};
 use super::envelope::{spellings, spellings_of_value};
 use super::gathered::Gathered;
 use crate::MailService;
-use crate::imap::content::Content;
+use crate::imap::content::{Content, Source};
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
@@ -20,6 +21,8 @@ use crate::imap::summaries::grams::GRAM_BYTES;
 use crate::imap::syntax::{EnvelopeField, Place};
 
 const PIECE_BYTES: usize = 32 * 1024;
+/// Room for the combining marks at the end of a piece, among which the next may put more.
+const MARKS_BYTES: usize = 128;
 /// Once folded.
 const MAX_STRING_BYTES: usize = 8192;
 const MAX_BYTES_OF_ALL_STRINGS: usize = 256 * 1024;
@@ -173,7 +176,7 @@ impl Scan<'_, '_> {
         (self.header(content, structure.root.header.clone(), true)).await?;
         if !structure.may_hide_parts() {
             for part in structure.parts() {
-                (self.part(content, part, part.inside != Inside::Nothing)).await?;
+                (self.stored_part(content, part, part.inside != Inside::Nothing)).await?;
             }
             return Ok(());
         }
@@ -184,7 +187,50 @@ impl Scan<'_, '_> {
                 .await?
         {
             for flat in scanner.feed(&piece, unread.is_empty()) {
-                self.part(content, &flat.part, flat.holds_parts).await?;
+                self.stored_part(content, &flat.part, flat.holds_parts)
+                    .await?;
+            }
+            self.pace.step().await?;
+        }
+        Ok(())
+    }
+
+    async fn stored_part(
+        &mut self,
+        content: &mut impl Source,
+        part: &Part,
+        holds_parts: bool,
+    ) -> Result<(), Failure> {
+        // Also as it is, since some mail names an encoding that it does not have.
+        self.part(content, part, holds_parts).await?;
+        if holds_parts && is_encoded_message(part) {
+            Box::pin(self.encoded_message(content, part)).await?;
+        }
+        Ok(())
+    }
+
+    /// One cursor finds its parts, and another reads each after it.
+    async fn encoded_message(
+        &mut self,
+        content: &mut impl Source,
+        part: &Part,
+    ) -> Result<(), Failure> {
+        let (mut ahead, mut behind) = (Cursor::new(part), Cursor::new(part));
+        let (mut scanner, mut unread) = (FlatScanner::default(), 0..u64::MAX);
+        while self.seeks(is_in_body) && !unread.is_empty() {
+            let mut decoded = Decoded(&mut ahead, content);
+            let piece = self
+                .pace
+                .wait_for(decoded.next(&mut unread, PIECE_BYTES))
+                .await?;
+            for flat in scanner.feed(&piece.unwrap_or_default(), unread.is_empty()) {
+                let (decoded, part) = (&mut Decoded(&mut behind, content), &flat.part);
+                if part.header.start == 0 {
+                    self.header(decoded, part.header.clone(), false).await?;
+                }
+                // One that is encoded once more is searched as one text.
+                self.part(decoded, part, flat.holds_parts && !is_encoded_message(part))
+                    .await?;
             }
             self.pace.step().await?;
         }
@@ -194,7 +240,7 @@ impl Scan<'_, '_> {
     /// All but the message's own header.
     async fn part(
         &mut self,
-        content: &mut Content<'_, impl MailService>,
+        content: &mut impl Source,
         part: &Part,
         holds_parts: bool,
     ) -> Result<(), Failure> {
@@ -210,7 +256,7 @@ impl Scan<'_, '_> {
 
     async fn header(
         &mut self,
-        content: &mut Content<'_, impl MailService>,
+        content: &mut impl Source,
         header: Range<u64>,
         is_top: bool,
     ) -> Result<(), Failure> {
@@ -269,18 +315,31 @@ impl Scan<'_, '_> {
             let mut line = fold(&String::from_utf8_lossy(field.name)) + ": ";
             let value_start = line.len();
             // Many mail apps fold a line by putting a tab for a space.
-            fold_into(&mut line, &decode_header(&field.value()).replace('\t', " "));
+            let value = decode_header(&field.value());
+            fold_into(&mut line, &value.replace('\t', " "));
             self.look(is_named, &line[value_start..]).await?;
             self.look(is_anywhere, &line).await?;
+            // And as it stands, if that differs.
+            let after_name = &field.raw[field.name.len()..];
+            let gap = after_name
+                .iter()
+                .take_while(|it| b": \t".contains(it))
+                .count();
+            if value.contains('\t') || (&after_name[..gap] != b": " && !value.starts_with(':')) {
+                let mut line = fold(&String::from_utf8_lossy(
+                    &field.raw[..field.name.len() + gap],
+                ));
+                let value_start = line.len();
+                fold_into(&mut line, &value);
+                self.look(is_named, line.get(value_start..).unwrap_or_default())
+                    .await?;
+                self.look(is_anywhere, &line).await?;
+            }
         }
         self.pace.step().await
     }
 
-    async fn body(
-        &mut self,
-        content: &mut Content<'_, impl MailService>,
-        part: &Part,
-    ) -> Result<(), Failure> {
+    async fn body(&mut self, content: &mut impl Source, part: &Part) -> Result<(), Failure> {
         let mut transfer = TransferDecoder::new(&part.content);
         let charset = part.content.parameter("charset");
         let mut text = TextDecoder::new(charset.map_or(b"utf-8", |name| name));
@@ -295,7 +354,9 @@ impl Scan<'_, '_> {
             fold_into(&mut window, &text.decode(&bytes, is_last));
             self.look(is_in_body, &window).await?;
             // What stays is enough to hold the start of any match that the next piece ends.
-            let spent = window.len().saturating_sub(self.strings.longest_bytes);
+            let spent = window
+                .len()
+                .saturating_sub(self.strings.longest_bytes + MARKS_BYTES);
             window.drain(..window.floor_char_boundary(spent));
         }
         Ok(())

@@ -1,0 +1,149 @@
+"""Deliveries in which scripts, aliases, quotas and the relay meet."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import test_sieve
+from harness.cluster import PASSWORD, address
+from harness.lmtp import LmtpError
+from harness.sieve import ManageSieve
+from harness.system import wait_until
+from test_sieve import USER, filed, numbered, send
+
+ALIAS = "desk@example.test"
+REQUIRE = 'require ["copy", "duplicate", "envelope", "fileinto", "imap4flags", "vacation"];'
+NO_DUPLICATES = "if duplicate { discard; stop; }"
+FOR_ALIAS = f'if envelope "to" "{ALIAS}"'
+
+
+def letter(number, size=500):
+    return f"Message-ID: <{number}@client.test>\r\nTo: {USER}\r\n".encode() + numbered(number, size)
+
+
+class Deliveries(test_sieve.SieveCase):
+    def begin(self, script, site=None):
+        self.start_with(2, site=site and REQUIRE + site, has_relay=True)
+        self.order("alias add", ALIAS, USER)
+        self.install(script)
+
+    def install(self, script, user=USER):
+        ManageSieve(self.node, user).install(REQUIRE + script)
+
+    def order(self, verb, *arguments):
+        result = self.cluster.command(verb, *arguments)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def replies(self, recipients, message, **options):
+        return [code for code, _ in send(self.node, recipients, message, **options)]
+
+    def stored(self):
+        return filed(self.node.imap(USER))
+
+    def test_mail_that_another_address_redirected_or_discarded_is_no_duplicate(self):
+        self.begin("keep;", site=NO_DUPLICATES)
+        for number, action in enumerate(['redirect "far@away.test";', "discard;"]):
+            self.install(f"{FOR_ALIAS} {{ {action} }}")
+            self.order("user quota", USER, "100KB")
+            self.assertEqual(self.replies([USER, ALIAS], letter(number, 200_000)), [552, 250])
+            self.assertEqual(self.replies([ALIAS], letter(number)), [250])
+            self.assertEqual(self.replies([USER], letter(number)), [250])
+        self.assertEqual(self.stored(), [("INBOX", "0", ""), ("INBOX", "1", "")])
+
+    def test_a_redirect_that_comes_back_is_kept_and_a_second_copy_is_not_sent_on(self):
+        self.begin(f'redirect "{address(1)}";', site=NO_DUPLICATES)
+        self.install(f'redirect "{USER}";', address(1))
+        for size in (500, 900):
+            self.assertEqual(self.replies([USER], letter(1, size)), [250])
+        for hop in range(2):
+            _, to, text = self.relay.taken[hop]
+            self.assertEqual(self.replies([to], text), [250])
+        self.assertEqual((self.stored(), len(self.relay.taken)), ([("INBOX", "1", "")], 2))
+
+    def test_two_spellings_of_an_address_share_one_copy(self):
+        self.begin("keep;", site="keep;")
+        spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]
+        self.order("user add", spellings[0], "--password", PASSWORD)
+        self.assertEqual(self.replies(spellings, letter(1)), [250, 250])
+        self.assertEqual(filed(self.node.imap(spellings[1])), [("INBOX", "1", "")])
+
+    def test_a_shared_copy_has_the_flags_of_both_addresses(self):
+        self.begin(f'{FOR_ALIAS} {{ addflag "desk"; }} else {{ addflag "own"; }}')
+        self.assertEqual(self.replies([USER, ALIAS], letter(1)), [250, 250])
+        self.assertEqual(self.stored(), [("INBOX", "1", "desk own")])
+
+    def test_a_redirect_that_is_given_up_adds_no_copy_to_that_of_another_address(self):
+        self.begin(f'{FOR_ALIAS} {{ redirect "far@away.test"; }}')
+        self.relay.mood = "450"
+        self.assertEqual(self.replies([ALIAS, USER], letter(1)), [250, 250])
+        self.relay.mood = "550"
+        session = self.node.imap(USER)
+        wait_until(lambda: session.status("INBOX")["MESSAGES"] > 1, "the notice")
+        self.assertEqual(session.status("INBOX")["MESSAGES"], 2)
+
+    def test_mail_that_comes_for_two_addresses_at_once_is_redirected_and_answered_once(self):
+        self.begin("keep;")
+        for number, script in enumerate(['redirect "far@away.test";', 'vacation "Away.";'], 1):
+            self.install(script)
+            self.relay.may_greet.clear()
+            with ThreadPoolExecutor() as pool:
+                sendings = [pool.submit(self.replies, [to], letter(number)) for to in (USER, ALIAS)]
+                # The relay's own time, in which both deliveries come to their sending.
+                time.sleep(1)
+                self.relay.may_greet.set()
+            self.assertEqual([it.result() for it in sendings], [[250], [250]])
+            wait_until(lambda: self.relay.taken, "the sending")
+            self.assertEqual(len(self.relay.taken), 1, script)
+            self.relay.taken.clear()
+
+    def test_a_deleted_accounts_script_does_nothing_with_its_successors_mail(self):
+        self.begin("keep;")
+        user = address(1)
+        for script in ['redirect :copy "former@away.test";', 'addflag "former";']:
+            self.install(script, user)
+            lmtp = self.node.lmtp()
+            lmtp.begin(user)
+            self.node.admin("DELETE", f"/v1/users/{user}")
+            self.order("user add", user, "--password", PASSWORD)
+            with self.assertRaisesRegex(LmtpError, "^451"):
+                lmtp.finish(letter(1))
+            self.assertEqual((self.relay.taken, filed(self.node.imap(user))), ([], []))
+
+    def test_a_deleted_accounts_alias_is_no_detail_of_a_shorter_name(self):
+        self.begin("keep;")
+        alias = USER.replace("@", "+team@")
+        self.order("alias add", alias, address(1))
+        self.node.admin("DELETE", f"/v1/users/{address(1)}")
+        with self.assertRaisesRegex(LmtpError, "^550"):
+            self.node.lmtp().begin(alias)
+
+    def test_flags_and_odd_addresses_are_heeded(self):
+        self.begin("keep;", site='addflag "site";')
+        self.node.imap(USER).ok("CREATE Work")
+        cases = [
+            ('fileinto "Work";', "Work", "site"),
+            ('if hasflag "site" { removeflag "site"; }', "INBOX", ""),
+            ('keep; addflag "later"; fileinto "INBOX";', "INBOX", "later site"),
+            ('fileinto :flags "first" "INBOX"; keep :flags "last";', "INBOX", "last"),
+            ('fileinto :copy :flags "only" "INBOX";', "INBOX", "only"),
+            ('if address :contains "cc" "nobody" { fileinto "Work"; }', "Work", "site"),
+            ('if envelope :localpart "from" "a b" { fileinto "Work"; }', "Work", "site"),
+        ]
+        for number, (script, *_) in enumerate(cases):
+            self.install(script)
+            message = b"Cc: nobody:;\r\n" + letter(number)
+            self.assertEqual(self.replies([USER], message, sender='"a b"@client.test'), [250])
+        self.assertEqual(self.stored(), sorted((it[1], str(number), it[2]) for number, it in enumerate(cases)))
+
+    def test_vacation_knows_its_own_details_and_spelling(self):
+        self.begin('vacation "Away.";')
+        namesake, eva = USER.replace("@", "+other@"), "eva@xn--mller-kva.test"
+        for user in (namesake, eva):
+            self.order("user add", user, "--password", PASSWORD)
+        self.install('vacation "Away.";', eva)
+        for sender in (USER.replace("@", "+notes@"), ALIAS.replace("@", "+eu@"), namesake):
+            self.assertEqual(self.replies([USER], letter(1), sender=sender), [250])
+        for sender in (eva.replace("@", "+notes@"), USER):
+            self.assertEqual(self.replies([eva], f"To: {eva}\r\n\r\ntext\r\n".encode(), sender=sender), [250])
+        wait_until(lambda: len(self.relay.taken) >= 2, "the responses")
+        sent = [(to, text.isascii()) for _, to, text in self.relay.taken]
+        self.assertCountEqual(sent, [(namesake, True), (USER, True)])

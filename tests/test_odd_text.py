@@ -1,0 +1,50 @@
+"""SEARCH and PREVIEW go by what a message says, however that is spelled."""
+
+import base64
+import quopri
+
+from harness.case import ClusterCase
+from harness.cluster import address
+
+INNER = (
+    b"Subject: enclosed\r\nMIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=in\r\n\r\n"
+    + b"--in\r\nContent-Type: image/png\r\n\r\n"
+    + b"picture\r\n" * 20_000
+    + b"--in\r\nContent-Type: text/plain; charset=iso-8859-1\r\nContent-Transfer-Encoding: base64\r\n\r\n"
+    + base64.b64encode("für später".encode("latin-1"))
+    + b"\r\n--in--\r\n"
+)
+ATTACHED = b"MIME-Version: 1.0\r\nContent-Type: message/global\r\nContent-Transfer-Encoding: %s\r\n\r\n%s"
+IN_ATTACHED = [("BODY", "später"), ("TEXT", "Subject: enclosed")]
+# A message, what it has, and what it lacks.
+CASES = [
+    ("\r\nha\u0302\u0323u GRO\u1e9e".encode(), [("BODY", "h\u1eadu"), ("BODY", "groß")], [("BODY", "hau")]),
+    (ATTACHED % (b"base64", base64.encodebytes(INNER)), IN_ATTACHED, [("BODY", "picture"), ("BODY", "enclosed")]),
+    (ATTACHED % (b"quoted-printable", quopri.encodestring(INNER)), IN_ATTACHED, []),
+    (
+        b'To: team:;\r\nCc: a@x.test\r\nBcc: b@x.test, c@x.test\r\n'
+        b'From: "Eva\r\n\tLind" <e@x.test>\r\nX-Id:7\tb\r\n\r\n',
+        [("TO", "team:;"), ("BCC", "b@x.test, c@"), ("FROM", "Eva Lind"), ("TEXT", "X-Id:7"), ("HEADER X-Id", "7\tb")],
+        [("CC", ",")],
+    ),
+]
+
+
+class OddText(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.session = self.start(databases=1, users=1).living().imap(address(0))
+        self.session.ok("SELECT INBOX")
+
+    def test_a_search_finds_what_is_there_and_nothing_else(self):
+        for message, present, absent in CASES:
+            uid = self.session.ok("APPEND INBOX", message).code("APPENDUID")[1]
+            for key, text in present + absent:
+                with self.subTest(f"{uid} {key} {text}"):
+                    [found] = self.session.ok(f"UID SEARCH CHARSET UTF-8 {key}", text.encode()).parsed("SEARCH")
+                    self.assertEqual(uid in found, (key, text) in present)
+
+    def test_a_preview_has_no_markup(self):
+        html = b"MIME-Version: 1.0\r\nContent-Type: text/html\r\n\r\n<title/><img alt='a > b' src=x>Good morning"
+        self.session.ok("APPEND INBOX", html)
+        self.assertEqual(self.session.ok("FETCH 1 PREVIEW").fetched()[0]["PREVIEW"], b"Good morning")
