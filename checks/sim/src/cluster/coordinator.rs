@@ -22,8 +22,6 @@ pub(super) struct Coordinator {
     is_cut_off: PerNode<bool>,
     /// How often each node's watch has broken. It outlasts being cut off.
     pub breaks: PerNode<u64>,
-    /// Among three nodes too.
-    pub shows_watches: bool,
     room: Room,
     has_stopped_noting: bool,
     /// Some record has allowed UIDs to skip.
@@ -50,7 +48,6 @@ impl Coordinator {
             state,
             is_cut_off: PerNode::default(),
             breaks: PerNode::default(),
-            shows_watches: false,
             room: Room::Plenty,
             has_stopped_noting: false,
             has_had_skips: false,

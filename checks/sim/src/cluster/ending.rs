@@ -1,5 +1,6 @@
 //! Once the faults stop, the database must serve, mend itself and go quiet, each in bounded time.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use candor_mail::{PIECE_BYTES, UPLOAD_LEASE};
@@ -31,6 +32,27 @@ const VERIFICATIONS: usize = 3;
 impl Cluster {
     /// Ends every fault, and checks every promise.
     pub fn finish(mut self) -> Totals {
+        if let Err(failure) = panic::catch_unwind(AssertUnwindSafe(|| self.recover())) {
+            // A wrong answer may lie behind a hang, and is the worse of the two.
+            self.check_histories();
+            panic::resume_unwind(failure);
+        }
+        for &node in self.machines() {
+            self.end_process(node);
+            self.totals
+                .add_ledger(self.nodes[node].device.disk.ledger());
+        }
+        self.mail_state.check();
+        self.check_histories();
+        self.totals
+            .add(Path::CommitsGivenUp, self.logs.timelines.check_losses());
+        let laps = self.logs.committed().0 / self.swarm.config.log_bytes;
+        self.totals.add(Path::RingLap, laps as usize);
+        self.totals.runs = 1;
+        self.totals
+    }
+
+    fn recover(&mut self) {
         // Without clients to stir it, a copy that has missed a message or wants no tick stays stuck.
         // With them, one that can never catch up does.
         let heals_under_load = self.random.random();
@@ -39,6 +61,7 @@ impl Cluster {
         self.run_for(lull);
         self.end_faults();
         self.expect("a spare stays", |it| !it.identities.has_spares());
+        self.repeat_unfinished_forcing();
         self.set_load(heals_under_load);
         if heals_under_load {
             self.expect_healthy("not healthy under load");
@@ -68,12 +91,9 @@ impl Cluster {
         } else {
             self.check_quarantine();
         }
-        for &node in self.machines() {
-            self.end_process(node);
-            self.totals
-                .add_ledger(self.nodes[node].device.disk.ledger());
-        }
-        self.mail_state.check();
+    }
+
+    fn check_histories(&mut self) {
         let timelines = &self.logs.timelines;
         for (number, account) in self.workload.accounts.iter().enumerate() {
             for timeline in timelines.all() {
@@ -86,12 +106,6 @@ impl Cluster {
                 history::check_skips(number, &timelines.lineage(timeline, &account.history));
             }
         }
-        self.totals
-            .add(Path::CommitsGivenUp, timelines.check_losses());
-        let laps = self.logs.committed().0 / self.swarm.config.log_bytes;
-        self.totals.add(Path::RingLap, laps as usize);
-        self.totals.runs = 1;
-        self.totals
     }
 
     /// All mail can be read, the copies go quiet, and their pages are the same.

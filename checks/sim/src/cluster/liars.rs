@@ -58,6 +58,10 @@ impl Liars {
         self.suspects.get(&node) == Some(&Suspect::Lying)
     }
 
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.suspects.contains_key(&node)
+    }
+
     pub fn note_seeding(&mut self, node: NodeId) {
         if self.keeper == Some(node) {
             self.seeded_keepers.insert(node);

@@ -13,6 +13,8 @@ use super::process::Local;
 use super::swarm::millis;
 use super::world::{Cluster, Event};
 
+const ORDER_AGAIN_AFTER: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
 pub(super) struct Operator {
     /// What each node's disk held when its copy was set aside.
@@ -73,6 +75,22 @@ impl Cluster {
             unix_seconds,
         };
         self.input(node, Input::NotRestored(word));
+    }
+
+    /// Two waits last until the order is given again: a forcing that was cut off before its publishing,
+    /// and one that the coordinator forgot.
+    pub(super) fn repeat_unfinished_forcing(&mut self) {
+        let is_unfinished = |it: &Self| {
+            let record = it.assignment();
+            record.forked || record.epoch.starts_timeline(record.published_epoch)
+        };
+        if self.count(Path::Forced) > 0
+            && self.run_until(Duration::from_secs(1), is_unfinished)
+            && !self.run_until(ORDER_AGAIN_AFTER, |it| !is_unfinished(it))
+            && let Some(loss) = self.loss()
+        {
+            self.force(&loss);
+        }
     }
 
     /// This operator is hasty, but gives up no pages.

@@ -43,6 +43,8 @@ impl Cluster {
         let disk = self.disk(node).inner();
         let lengths = self.segment_files(node).map(|(file, ..)| disk.length(file));
         let kept: u64 = lengths.map(|it| it.expect("memory does not fail")).sum();
+        // A disk that drops writes has shorter segments than the copy can know.
+        let kept = kept.max(u64::from(self.liars.is_suspect(node)) * kept_bytes);
         let percent = size.total_bytes / 100;
         let budget = percent * u64::from(self.swarm.repair.kept_log_percent);
         // Old precautions go while there is still room for the next.

@@ -49,22 +49,10 @@ impl Cluster {
         self.input(node, Input::Watched(watched));
     }
 
-    /// There a copy has no use for the watch until a folder is new, or not yet named.
     pub(super) fn watch_among_three(&mut self, node: NodeId) {
-        let record = self.assignment().clone();
-        let is_new = |copy: &NodeId| match record.members.get(copy) {
-            Some(it) => it.former_folder.is_some() || it.folder != self.nodes[*copy].device.folder,
-            None => !record.members.is_empty(),
-        };
-        self.coordinator.shows_watches |= record.copies.iter().any(is_new);
-        if self.coordinator.shows_watches && self.reaches_coordinator(node) {
-            self.show_record(node, &record);
+        if self.reaches_coordinator(node) {
+            self.show_record(node, &self.assignment().clone());
         }
-    }
-
-    /// For a script among three nodes that needs a watch from before a folder is replaced.
-    pub fn show_watches(&mut self) {
-        self.coordinator.shows_watches = true;
     }
 
     /// Kills the node, and gives it an empty disk, which it will find to be a new data folder.

@@ -145,6 +145,7 @@ fn log_that_the_archive_lacks_is_kept_until_it_is_uploaded() {
         assert!(cluster.run_until(60 * SECOND, |it| {
             !it.replica(uploader).store().has_segments()
         }));
+        cluster.keep_log_for_archive(uploader, None);
     });
 }
 

@@ -154,7 +154,6 @@ fn an_active_with_one_acker_waits_if_it_is_deposed_during_a_swap() {
 
 fn watched_scenario(script: Event) {
     scenario(|cluster, nodes| {
-        cluster.show_watches();
         cluster.run_for(SECOND);
         script(cluster, nodes);
     });
@@ -186,7 +185,6 @@ fn it_waits_if_the_backup_is_from_before_a_passive_first_became_an_acker() {
     for seed in 0..SEEDS {
         let mut cluster = Cluster::unsettled(seed);
         // So the watches are open before the first record is published.
-        cluster.show_watches();
         cluster.isolate(NODES[0]);
         cluster.run_for(SECOND);
         cluster.heal_network();
@@ -279,7 +277,6 @@ fn a_disk_that_was_once_replaced_makes_no_handover_wait_for_a_silent_copy() {
 #[test]
 fn after_a_restart_of_the_coordinator_that_failover_takes_an_operators_word() {
     let (mut cluster, [active, acker, emptied]) = super::forcing::start(0);
-    cluster.show_watches();
     cluster.set_load(true);
     drop_acker(&mut cluster, emptied);
     cluster.replace_folder(emptied);

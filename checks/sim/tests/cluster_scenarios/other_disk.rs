@@ -36,6 +36,7 @@ fn the_active_stays_until_its_node_starves() {
         beside_a_slow_disk(cluster, nodes);
         cluster.starve(sick, 2 * NOTICED_WITHIN);
         assert_ne!(cluster.active(), Some(sick));
+        cluster.slow_other_disk(sick, None);
     });
 }
 
