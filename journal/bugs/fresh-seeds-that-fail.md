@@ -1,15 +1,17 @@
-# Fresh seeds that fail (open)
+# Fresh seeds that failed
 
-Commit c53f2f17 ran seeds from 1082250000: 20,000 of `forced`, over 16,000 of `cluster` and over 12,000 of `moving`. The last two were stopped for lack of time.
-Eleven failed. The causes are from reading their stories, and only the first has a test. A run that hangs ends before the last check of its history.
+**Found by** the simulator. Commit c53f2f17 ran seeds from 1082250000: 20,000 of `forced`, over 16,000 of `cluster` and over 12,000 of `moving`. Eleven failed.
+Any change of timing alters a seed's course, so each fix below was tried on a build that had none of the later changes to failover.
 
-| Seeds | Failure | Finding |
+| Seeds | Failure | Cause, and fix |
 |---|---|---|
-| `moving` 1082254629, `forced` 1082260641 | A gap lay in no page | [Fixed](a-gap-outlived-its-page.md). No mail was lost, and both seeds pass with the fix |
-| `forced` 1082257506 | The checker of histories ran out of steps | No verdict, nor with fifty times the limit, before time or memory ran out. A wrong answer is not ruled out |
-| `forced` 1082251756, 1082258575 | A hang | A forcing was cut off between its claim and its publishing. That waits by design, and the simulated operator does not order it again once the faults have ended |
-| `forced` 1082260197 | A hang | Its last record looks like those. Not replayed |
-| `moving` 1082251791 | A hang | etcd went back to before a forcing and a move: [a known wait](left-out-copies-went-on-after-a-restore.md) |
-| `moving` 1082260368, 1082261357 | A hang | Copies wait because etcd was restored. Cause unknown |
-| `moving` 1082260088 | A move does not end | The database has an active. Cause unknown |
-| `cluster` 1082264163 | A copy dropped a record that a cut-off node never had | It had read those pages back, and had just said that it gives up log for lack of room. The checker excuses that, but not for this record. Why is unknown |
+| `moving` 1082254629, `forced` 1082260641 | A gap lay in no page | [Fixed earlier](a-gap-outlived-its-page.md) |
+| `moving` 1082260368 | Copies waited for good after etcd went back | A copy had missed two moves, and took the active for a stranger. Only copies that had been replaced were told the later placement. Now any copy that is behind is told |
+| `moving` 1082261357 | The same | The record waited for the new copy of a closing move. That node had saved that the move was cancelled, so it ran no copy. Now it runs one for a doubted record, and tells the others |
+| `moving` 1082260088 | A move never ended | A copy that had just left missed the hint that it was to join again. Now it reads the record when the active treats it as joining |
+| `cluster` 1082264163 | A copy dropped a record that a cut-off node never had | The checker's fault. It measured the segments on a disk that was dropping writes, and so saw room that the copy could not know of |
+| `forced` 1082260197, `moving` 1082251791 | A hang | Two documented waits for a second order to force. The simulated operator now gives it |
+| `forced` 1082251756, 1082258575 | A hang | By their stories, the first of those waits. They no longer failed on the build that was tried |
+| `forced` 1082257506 | The checker of histories ran out of steps | It no longer failed on that build either. The history of c53f2f17 has no verdict |
+
+**Cost.** A few small messages while a copy has no active. A run that hangs now has its history judged too.

@@ -52,6 +52,10 @@ impl Context {
     }
 
     pub fn compare_lost_pages(&mut self, lost: &BTreeSet<PageId>, actives_digest: u64) {
+        // Only a joining copy is told. One that had just left may have missed the hint of its return.
+        if !self.is_being_brought_in() {
+            self.coordinator.refresh();
+        }
         self.lost_everywhere.clear();
         if digest(lost) == actives_digest {
             self.lost_everywhere.extend(lost.iter().map(|page| page.0));

@@ -156,7 +156,7 @@ pub enum Message {
     /// The record does not name the sender, but this later placement does. The active is told at
     /// every patrol.
     Undone(Placement),
-    /// Answers a leaderless copy that does not know that it has been replaced.
+    /// Answers a leaderless copy that does not know that it, or another, has been replaced.
     Replaced(Placement),
 }
 

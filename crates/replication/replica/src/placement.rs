@@ -46,10 +46,15 @@ impl Placement {
 
     /// Whether `node`, which has saved this placement, is to run a copy. A joining copy has no
     /// voice, so it may run on an older record too: a restore may have undone this placement for good.
+    /// So may one that a doubted record waits for. It tells the others of this later placement.
     pub fn runs_on(&self, node: NodeId, record: Option<&Assignment>) -> bool {
         match record.filter(|record| record.placement_number >= self.number) {
             Some(record) => record.hosts().any(|host| host == node),
-            None => self.has_voter(node) || record.is_some_and(|it| it.is_joining(node)),
+            None => {
+                let awaits =
+                    |it: &Assignment| it.doubted && it.closing.is_some_and(|it| it.joining == node);
+                self.has_voter(node) || record.is_some_and(|it| it.is_joining(node) || awaits(it))
+            }
         }
     }
 }

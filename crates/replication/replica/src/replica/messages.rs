@@ -14,6 +14,19 @@ impl Replica {
                 | Message::FetchOldLog { epochs, .. }
                 | Message::FetchKeptRecord { epochs, .. } if self.cx.store.disputes(epochs));
         let (cx, repair) = (&mut self.cx, &mut self.repair);
+        // On a record that has gone back, a replaced copy may be about to fail over. One that has only
+        // missed some moves takes the active for a stranger.
+        if let Message::Leaderless(standing) = &message
+            && standing.placement.number < cx.placement.number
+            && standing.placement.has_voter(from)
+            && !cx.is_placement_void_on(standing.timeline)
+            && match cx.placement.has_voter(from) {
+                true => !matches!(self.role, Role::Leaderless(_)),
+                false => !cx.is_peer(from),
+            }
+        {
+            cx.send(from, Message::Replaced(cx.placement.clone()));
+        }
         match message {
             Message::Dismissed {
                 ticket,
@@ -27,17 +40,6 @@ impl Replica {
                 }
             }
             Message::Pages(pages) => repair.peer_answered(cx, from, pages),
-            // It may be about to fail over on a record that has gone back unseen.
-            Message::Leaderless(standing)
-                if standing.placement.number < cx.placement.number
-                    && standing.placement.has_voter(from)
-                    && !cx.placement.has_voter(from)
-                    && !cx.is_peer(from) =>
-            {
-                if !cx.is_placement_void_on(standing.timeline) {
-                    cx.send(from, Message::Replaced(cx.placement.clone()));
-                }
-            }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             _ if !cx.is_peer(from) => {}
             Message::Kept(history) => {
