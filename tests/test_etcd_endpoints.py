@@ -12,6 +12,7 @@ from harness.etcd import Etcd
 from harness.identity import Slapd, openssl
 from harness.namespace import CLONE_NEWNS, Namespace, call, gain_privileges
 from harness.system import wait_until
+from test_forgotten_failovers import grant_leases
 from test_logins import ANN, login, set_auth
 
 ADDRESSES = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
@@ -77,8 +78,10 @@ class ThreeMembers(OwnNetwork):
     def test_a_stray_among_a_names_addresses_is_named_and_gets_no_write(self):
         self.assert_stray_is_named_and_unused("http://servers.test:2379")
 
-    def assert_nodes_start_on_no_stray(self, start_stray):
+    def assert_nodes_start_on_no_stray(self, start_stray, after_saving=False):
         self.start(databases=1, users=1, etcd=",".join(member.url for member in self.members)).wait_healthy()
+        if after_saving:
+            wait_until(lambda: all((it.data / "etcd-seen").exists() for it in self.cluster.nodes), "etcd-seen")
         backup, stray = self.members[0].back_up(), Etcd(self.folder, self.homes[0])
         self.addCleanup(stray.kill)
         for process in self.members + self.cluster.nodes:
@@ -98,6 +101,13 @@ class ThreeMembers(OwnNetwork):
     def test_nodes_do_not_start_on_one_member_that_was_restored_alone(self):
         self.members[0].write_as_another_user(20)
         self.assert_nodes_start_on_no_stray(Etcd.restore)
+
+    def test_nodes_do_not_start_on_a_restored_member_whose_raft_log_has_grown(self):
+        def start_stray(stray, backup):
+            stray.restore(backup)
+            grant_leases(stray, 400)
+
+        self.assert_nodes_start_on_no_stray(start_stray, after_saving=True)
 
     def test_nodes_do_not_start_on_a_stray_that_others_have_written_to(self):
         def start_stray(stray, _):

@@ -200,6 +200,23 @@ impl History {
             .unwrap_or(Epoch(0)))
     }
 
+    /// The epoch in which the archived log of that database ends.
+    pub async fn newest_archived_epoch(&self, database: DatabaseId) -> Result<Epoch> {
+        let Some(timeline) = self.newest_timeline(database).await? else {
+            return Ok(Epoch(0));
+        };
+        Ok(match timeline.last_segment(|_| true).await? {
+            Some(name) => timeline
+                .trailer(name)
+                .await?
+                .end
+                .last
+                .epoch
+                .max(timeline.epoch),
+            None => timeline.epoch,
+        })
+    }
+
     /// The label that `takeover` gives the archive, or `None` if there is nothing to do.
     /// `recorded` is what the coordinator has, perhaps from a takeover that `is_unfinished`.
     pub async fn plan(

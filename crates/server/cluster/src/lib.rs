@@ -17,7 +17,8 @@ pub use added_databases::{AddedDatabase, AddedDatabases};
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{ArchiveRecord, ArchivedEnd};
 pub use coordinator::{
-    BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, Orders, PlannerLease,
+    BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, LastSeen, Orders,
+    PlannerLease,
 };
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;

@@ -148,6 +148,7 @@ async fn serve(
 
     let address = config.cluster.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
+    Host::recall_coordinator(&coordinator, folder.path.clone()).await;
     let roster = Roster::before_reading_removals();
     let admission = applicant::describe(&config, &folder).run(coordinator.clone(), roster.clone());
     let mut refusal = Box::pin(admission);

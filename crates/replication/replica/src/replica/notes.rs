@@ -23,6 +23,11 @@ impl Replica {
         self.cx.contests(claim)
     }
 
+    /// Whether this copy is a published active without an acker, which the nodes' votes may confirm.
+    pub fn is_lone_active(&self) -> bool {
+        matches!(&self.role, Role::Active(active) if active.waiting(&self.cx).is_some())
+    }
+
     /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.
     pub fn skips(&self) -> u64 {
         match &self.role {

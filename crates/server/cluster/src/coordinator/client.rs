@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -44,6 +45,7 @@ struct Shared {
     watch_began: watch::Sender<()>,
     watch_doubted: watch::Sender<()>,
     orders: watch::Sender<Orders>,
+    has_seen_orders: AtomicBool,
 }
 
 impl Coordinator {
@@ -65,6 +67,7 @@ impl Coordinator {
             watch_began: watch::Sender::new(()),
             watch_doubted: watch::Sender::new(()),
             orders: watch::Sender::default(),
+            has_seen_orders: AtomicBool::new(false),
         })))
     }
 
@@ -141,6 +144,13 @@ impl Coordinator {
             }
             _ => Priority::Ordinary,
         };
+        // Such a database may have forgotten a handover, and this node's disk the growth behind it.
+        if change.is_some_and(|(old, new)| (old.skips, old.timeline) != (new.skips, new.timeline))
+            && !self.0.has_seen_orders.load(Ordering::Acquire)
+        {
+            let learnt = timeout_at(deadline, self.learn_added_databases()).await;
+            learnt.unwrap_or_else(|_| Err(CoordinatorError::timed_out()))?;
+        }
         let gets = |copies: &[NodeId]| {
             let notes = copies.iter().map(|node| keys.commits(*node));
             Vec::from_iter([key.clone()].into_iter().chain(notes))
@@ -257,6 +267,7 @@ impl Coordinator {
 
     pub(super) fn note_orders(&self, orders: Orders) {
         self.0.layout.added.learn(&orders.members.added_databases);
+        self.0.has_seen_orders.store(true, Ordering::Release);
         (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
 

@@ -24,3 +24,4 @@ pub use built_in::BuiltInCoordinator;
 pub use client::Coordinator;
 pub use error::CoordinatorError;
 pub use fleet::{Orders, PlannerLease};
+pub use restores::LastSeen;

@@ -5,7 +5,8 @@
 //!
 //! - `snapshot restore` begins the raft log anew, so its index is below the one stored in that key,
 //!   plus one for each revision since. Thus the writes of etcd's other users hide nothing.
-//! - Files that were copied back show an older revision to a node that has seen a later one.
+//! - Files that were copied back show an older revision to a node that has seen a later one. So does a
+//!   snapshot whose raft log other users' leases have lengthened. Nodes save that revision: [`LastSeen`].
 //! - An operator says so.
 
 use std::time::Duration;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::backend::{Progress, Swap, Transaction, Values};
+use super::backend::{Backend, Progress, Swap, Transaction, Values};
 use super::client::CALL_TIMEOUT;
 use super::health::Access;
 use super::queue::Priority;
@@ -50,6 +51,16 @@ pub(super) struct Sighting {
     revision: u64,
     asked_at: Instant,
     connections: u64,
+}
+
+/// What a node keeps of etcd across its own restarts.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct LastSeen {
+    /// Absent if the config has only one server.
+    etcd_cluster: Option<u64>,
+    generation: u64,
+    nonce: Option<u64>,
+    revision: u64,
 }
 
 /// The key, as one transaction found it.
@@ -95,6 +106,33 @@ impl Coordinator {
             found = self.look(deadline).await?;
         }
         Ok(())
+    }
+
+    /// `None` with the built-in coordinator.
+    pub fn last_seen(&self) -> Option<LastSeen> {
+        let (Backend::Etcd(client), sighting) = (self.backend(), *self.sighting().lock()) else {
+            return None;
+        };
+        Some(LastSeen {
+            etcd_cluster: client.last_cluster(),
+            generation: sighting.map_or(0, |it| it.id),
+            nonce: sighting.and_then(|it| it.nonce),
+            revision: sighting.map_or(0, |it| it.revision),
+        })
+    }
+
+    /// Call it before the first request, with what the node's last process saw.
+    pub fn recall(&self, seen: LastSeen) {
+        if let Backend::Etcd(client) = self.backend() {
+            client.recall_cluster(seen.etcd_cluster);
+            self.sighting().lock().get_or_insert(Sighting {
+                id: seen.generation,
+                nonce: seen.nonce,
+                revision: seen.revision,
+                asked_at: Instant::now(),
+                connections: 0,
+            });
+        }
     }
 
     /// A watch shows records as they are stored. See [`candor_replica::Assignment::as_of`].

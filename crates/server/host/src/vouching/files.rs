@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use candor_replica::NodeMemory;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -33,7 +34,10 @@ pub(super) struct MemoryFiles {
 impl MemoryFiles {
     /// A file that is missing, garbled or unreadable adds nothing. Without either, the node is new.
     pub fn load(folder: &Path) -> (Self, NodeMemory) {
-        let found = NAMES.map(|name| decode(&fs::read_to_string(folder.join(name)).ok()?));
+        let found = NAMES.map(|name| {
+            let stored: Stored = read_checked(&folder.join(name))?;
+            (stored.format == FORMAT).then_some(stored.memory)
+        });
         let mut memory = NodeMemory::default();
         for one in found.iter().flatten() {
             memory.merge(one);
@@ -48,20 +52,13 @@ impl MemoryFiles {
     }
 
     pub fn save(&mut self, memory: &NodeMemory) -> io::Result<()> {
-        let mut bytes = encode(memory).into_bytes();
-        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b'\n');
+        let (format, memory) = (FORMAT, memory.clone());
+        let bytes = encode(&Stored { format, memory });
         NAMES.iter().try_for_each(|_| self.write_next(&bytes))
     }
 
     fn write_next(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let mut options = File::options();
-        options.write(true).create(true).truncate(false);
-        let file = options.open(self.folder.join(NAMES[self.next]))?;
-        file.write_all_at(bytes, 0)?;
-        if file.metadata()?.len() > bytes.len() as u64 {
-            file.set_len(bytes.len() as u64)?;
-        }
-        file.sync_data()?;
+        overwrite(&self.folder.join(NAMES[self.next]), bytes)?;
         if !self.has_synced_name[self.next] {
             File::open(&self.folder)?.sync_all()?;
             self.has_synced_name[self.next] = true;
@@ -71,21 +68,37 @@ impl MemoryFiles {
     }
 }
 
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(false);
+    let file = options.open(path)?;
+    file.write_all_at(bytes, 0)?;
+    if file.metadata()?.len() > bytes.len() as u64 {
+        file.set_len(bytes.len() as u64)?;
+    }
+    file.sync_data()
+}
+
+pub(super) fn write_checked(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    overwrite(path, &encode(value))
+}
+
 fn checksum_line(body: &str) -> String {
     format!("checksum {:016x}", XxHash3_64::oneshot(body.as_bytes()))
 }
 
-fn encode(memory: &NodeMemory) -> String {
-    let (format, memory) = (FORMAT, memory.clone());
-    let body = serde_json::to_string(&Stored { format, memory }).expect("it is plain data");
-    format!("{body}\n{}\n", checksum_line(&body))
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let body = serde_json::to_string(value).expect("it is plain data");
+    let mut bytes = format!("{body}\n{}\n", checksum_line(&body)).into_bytes();
+    bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b'\n');
+    bytes
 }
 
-fn decode(text: &str) -> Option<NodeMemory> {
+pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let text = fs::read_to_string(path).ok()?;
     let mut lines = text.lines();
     let body = lines.next()?;
-    let stored: Stored = serde_json::from_str(body).ok()?;
-    (lines.next()? == checksum_line(body) && stored.format == FORMAT).then_some(stored.memory)
+    (lines.next()? == checksum_line(body)).then(|| serde_json::from_str(body).ok())?
 }
 
 #[cfg(test)]

@@ -1,8 +1,10 @@
 //! A node's memory of the coordinator's records: it saves that, and votes from it. The rules are in
-//! `candor_replica`. A cluster that has never had more than three nodes needs no votes, and saves nothing.
+//! `candor_replica`. A cluster that has never had more than three nodes needs no votes, and saves no memory.
 
+mod archived;
 mod enrolling;
 mod files;
+mod last_seen;
 mod outbox;
 
 use std::collections::BTreeMap;
@@ -31,6 +33,7 @@ pub(crate) struct Memory {
     /// The last poll of each copy, while it waits for the disk.
     polls: Mutex<BTreeMap<NodeId, BTreeMap<DatabaseId, Poll>>>,
     outbox: outbox::Outbox,
+    archive_checks: archived::ArchiveChecks,
     /// Why the last save failed, if it did.
     save_error: Mutex<Option<String>>,
     /// The memory or the set of nodes has changed.
@@ -122,7 +125,7 @@ impl Host {
         votes.retain(|(database, _, claim)| !self.may_contest(*database, claim));
         let votes = Vec::from_iter(votes.into_iter().map(|(database, it, _)| (database, it)));
         if asker == self.me() {
-            for (database, vote) in votes {
+            for (database, vote) in votes.into_iter().filter(|it| !self.awaits_archive(it.0)) {
                 self.drive(database, [Work::Input(Input::Vote(asker, vote))]);
             }
         } else if !votes.is_empty() {
@@ -134,6 +137,7 @@ impl Host {
 /// One write covers all that has come meanwhile. A node whose disk hangs or fails gives no new vote.
 pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
     tokio::spawn(outbox::keep_sending(host.clone()));
+    tokio::spawn(last_seen::keep_saving(host.clone(), folder.clone()));
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
     };

@@ -11,6 +11,7 @@ use super::messages::{
     COMPARE_CREATE_REVISION, COMPARE_VALUE, Compare, PutRequest, RangeRequest, RequestOp,
     TxnRequest, TxnResponse,
 };
+use super::vote::ClusterId;
 use super::{Compaction, Watch, compaction};
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Batch, ConnectionCount, Progress, Swap, Values, complete};
@@ -79,6 +80,14 @@ impl Client {
     pub async fn find_strays(&self) -> Vec<String> {
         self.endpoints.survey().await;
         self.endpoints.strays()
+    }
+
+    pub fn last_cluster(&self) -> Option<u64> {
+        self.endpoints.last_chosen.lock().map(|it| it.0)
+    }
+
+    pub fn recall_cluster(&self, id: Option<u64>) {
+        *self.endpoints.last_chosen.lock() = id.map(ClusterId);
     }
 
     pub fn forget_silent_connections(&self) {

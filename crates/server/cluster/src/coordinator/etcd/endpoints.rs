@@ -35,6 +35,8 @@ pub struct Endpoints {
     urls: Vec<Arc<Url>>,
     race: Race,
     chosen: Mutex<Option<ClusterId>>,
+    /// The last that won a vote, in this process or the node's previous one.
+    pub last_chosen: Mutex<Option<ClusterId>>,
     start_ends: Instant,
 }
 
@@ -164,6 +166,7 @@ impl Endpoints {
             urls: urls.into_iter().map(url).collect::<Result<_, _>>()?,
             race: Race::default(),
             chosen: Mutex::default(),
+            last_chosen: Mutex::default(),
             start_ends,
         })
     }
@@ -267,8 +270,9 @@ impl Endpoints {
             _ = timeout(VOTE_TIMEOUT, ask_all) => {}
             () = majority, if until == Vote::UntilMajority => {}
         }
-        let mut chosen = self.chosen.lock();
-        *chosen = vote::winner(&self.identities(), *chosen);
+        let (mut chosen, mut last) = (self.chosen.lock(), self.last_chosen.lock());
+        *chosen = vote::winner(&self.identities(), *chosen, *last);
+        *last = chosen.or(*last);
     }
 
     /// One entry for each server, and for each URL whose addresses are unknown.

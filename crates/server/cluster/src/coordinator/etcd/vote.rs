@@ -3,7 +3,7 @@
 //! | the servers that have answered | used |
 //! |---|---|
 //! | one cluster has the most members among them | that one |
-//! | but it is new, and fewer than half of all servers are in it | none: the silent ones may hold the data |
+//! | but it is new or not the one that this node last used, and fewer than half of all servers are in it | none: the silent ones may hold the data |
 //! | several have as many | the one in use, if it is among them; otherwise none |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +42,11 @@ pub fn has_majority(servers: &[Option<Identity>]) -> bool {
     (members_by_cluster(servers).values()).any(|members| 2 * members.len() > servers.len())
 }
 
-pub fn winner(servers: &[Option<Identity>], in_use: Option<ClusterId>) -> Option<ClusterId> {
+pub fn winner(
+    servers: &[Option<Identity>],
+    in_use: Option<ClusterId>,
+    last_used: Option<ClusterId>,
+) -> Option<ClusterId> {
     let mut leaders = members_by_cluster(servers);
     let most = leaders.values().map(BTreeSet::len).max()?;
     leaders.retain(|_, members| members.len() == most);
@@ -51,7 +55,8 @@ pub fn winner(servers: &[Option<Identity>], in_use: Option<ClusterId>) -> Option
     }
     let (leader, _) = leaders.pop_first().filter(|_| leaders.is_empty())?;
     let its = Vec::from_iter(servers.iter().flatten().filter(|it| it.cluster == leader));
-    (2 * its.len() >= servers.len() || its.iter().any(|it| !it.is_new)).then_some(leader)
+    let is_known = its.iter().any(|it| !it.is_new) && last_used.is_none_or(|it| it == leader);
+    (2 * its.len() >= servers.len() || is_known).then_some(leader)
 }
 
 #[cfg(test)]
@@ -71,7 +76,7 @@ mod tests {
             _ => None,
         };
         let parsed = Vec::from_iter(servers.split(' ').map(parse));
-        let found = winner(&parsed, in_use.map(id));
+        let found = winner(&parsed, in_use.map(id), None);
         assert_eq!(found, expected.map(id), "{servers}");
     }
 
