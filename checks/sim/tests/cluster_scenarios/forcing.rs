@@ -450,6 +450,17 @@ fn a_timeline_that_was_opened_and_passed_by_blocks_no_restart() {
         cluster.kill(empty);
         cluster.start(empty);
         cluster.start(dead);
+        // Beside a copy that has got no log yet, another waits for the third.
+        let vouch_if_asked = |cluster: &mut Cluster, node| {
+            let asks = |it: &Cluster| {
+                it.status(node)
+                    .is_some_and(|it| it.unproven_watch.is_some())
+            };
+            if cluster.run_until(SECOND, asks) {
+                cluster.vouch_for_silent_nodes();
+            }
+        };
+        vouch_if_asked(cluster, dead);
         let has_timeline = |it: &Cluster| {
             it.status(dead).is_some() && it.replica(dead).store().timeline() > Epoch(0)
         };
@@ -459,6 +470,7 @@ fn a_timeline_that_was_opened_and_passed_by_blocks_no_restart() {
         cluster.kill(dead);
         cluster.start(empty);
         cluster.start(stale);
+        vouch_if_asked(cluster, stale);
         assert_delivers_within(cluster, stale, 8 * SECOND);
         NODES.into_iter().for_each(|node| cluster.kill(node));
         NODES.into_iter().for_each(|node| cluster.start(node));

@@ -246,16 +246,17 @@ fn old_copies_that_have_met_their_active_do_not_fail_over_after_an_unseen_restor
 }
 
 #[test]
-fn a_deposed_active_does_not_go_on_with_an_empty_copy_after_a_restore() {
+fn a_deposed_active_does_not_go_on_with_an_old_disk_after_a_restore() {
     survives_either_restore(
         Sabotage::NoNodeVouches,
         |cluster, [old, one, other], restore| {
             cluster.back_up_coordinator();
+            cluster.back_up_disk(other);
             cluster.isolate(old);
             cluster.cut_off_coordinator(old);
             assert_delivers_within(cluster, one, 4 * SECOND);
             cluster.kill(one);
-            cluster.wipe_disk(other);
+            cluster.roll_back_disk(other);
             cluster.run_for(SECOND);
             restore(cluster);
             cluster.reconnect_coordinator();
