@@ -43,3 +43,5 @@ left the block at the log's end unreadable, as a torn write may. B has one bad d
 
 It differs from the first case in that the block may be readable later. We read for 20 s, and wait for good if the other disk shows any sign of being old. A longer time only moves the line, and delays B as much.
 Waiting without end would keep A's mail only if the block returned, and would stop B for certain.
+
+We have since chosen that wait: [passing-read-errors-cost-the-last-mail.md](bugs/passing-read-errors-cost-the-last-mail.md).

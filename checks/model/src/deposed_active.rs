@@ -1,4 +1,4 @@
-//! Three nodes, a coordinator that goes back unseen, and a disk that is replaced.
+//! Three copies, a coordinator that goes back unseen, and a disk that is replaced or emptied.
 //!
 //! The backup, the restore and the replacement each come at any moment, and any disk may be the one.
 //! A node that is down or cut off is one that takes no step. The product's own functions decide what a
@@ -33,6 +33,7 @@ pub enum Mutation {
     OwnWriteProvesWatch,
     NewFolderProvesWatch,
     IgnoresBrokenWatch,
+    FeedsEmptiedCopyUnconfirmed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +43,10 @@ pub struct DeposedActive {
     pub restarts: u8,
     /// Also before, which makes the search several times longer.
     pub replaces_before_mail: bool,
+    /// The copy loses its files, and its data folder keeps its id.
+    pub keeps_folder: bool,
+    /// Two more nodes vote for any claim. They were down, and waived, at each earlier failover.
+    pub has_five_nodes: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -90,6 +95,7 @@ pub struct World {
     copies: [Replica; 3],
     writes: u8,
     restarts: u8,
+    feeds_unconfirmed: bool,
     has_just_claimed: bool,
     is_restored: bool,
     is_replaced: bool,
@@ -202,6 +208,17 @@ impl World {
         record.members[index].is_some_and(|it| it.folder == self.copies[index].identity.folder)
     }
 
+    fn is_witness(&self, record: Record, index: usize) -> bool {
+        self.names_folder(record, index) && self.copies[index].log.epochs != 0
+    }
+
+    fn is_confirmed(&self, active: usize, newcomer: usize) -> bool {
+        // The watch confirms only a write.
+        let it = self.copies[active];
+        self.would_follow(active, third(active, newcomer))
+            || (it.is_watch_proven && it.own == Some(self.record))
+    }
+
     fn would_follow(&self, active: usize, passive: usize) -> bool {
         let (active, passive) = (self.copies[active], self.copies[passive]);
         passive.promised <= active.promised && passive.log.epochs & !active.log.epochs == 0
@@ -209,7 +226,9 @@ impl World {
 
     fn feed(&mut self, active: usize, passive: usize) -> Option<Record> {
         let (own, log) = (self.copies[active].published()?, self.copies[active].log);
-        self.would_follow(active, passive).then_some(())?;
+        let is_emptied = self.names_folder(own, passive) && !self.is_witness(own, passive);
+        let is_held = is_emptied && !self.feeds_unconfirmed && !self.is_confirmed(active, passive);
+        (self.would_follow(active, passive) && !is_held).then_some(())?;
         let it = &mut self.copies[passive];
         (it.log, it.promised, it.trusted, it.own) = (log, own.epoch, true, None);
         it.version = it.version.max(log.marked_version);
@@ -239,7 +258,7 @@ impl DeposedActive {
         for it in COPIES {
             world.copies[it].is_watch_proven |= world.copies[it].promised == record.epoch
                 && (it != active || self.has(Mutation::OwnWriteProvesWatch))
-                && (world.names_folder(record, it) || self.has(Mutation::NewFolderProvesWatch));
+                && (world.is_witness(record, it) || self.has(Mutation::NewFolderProvesWatch));
         }
     }
 
@@ -257,8 +276,7 @@ impl DeposedActive {
         let own = (world.feed(active, passive)).filter(|it| *it == world.record)?;
         let is_named = own.members[passive] == Some(world.copies[passive].identity);
         let is_admitted = world.names_folder(own, passive)
-            || world.would_follow(active, third(active, passive))
-            || world.copies[active].is_watch_proven
+            || world.is_confirmed(active, passive)
             || self.has(match own.members[passive] {
                 None => Mutation::NamesUnknownFolderUnconfirmed,
                 Some(_) => Mutation::NamesOtherFolderUnconfirmed,
@@ -302,7 +320,10 @@ impl DeposedActive {
         }
         (!heard.values().any(|its| outdates(its, &claim))).then_some(())?;
         let tally = Tally {
-            has_watched: world.copies[by].is_watch_proven,
+            votes: usize::from(self.has_five_nodes) * 4,
+            silent: Vec::from_iter(self.has_five_nodes.then_some(node(third(by, acker)))),
+            has_watched: world.copies[by].is_watch_proven || self.has_five_nodes,
+            has_watched_pair: world.copies[by].is_watch_proven,
             ..Tally::default()
         };
         let permit = judge_with_votes(&claim, NotedCommit::default(), &heard, &tally).ok()?;
@@ -312,7 +333,7 @@ impl DeposedActive {
         let has_mail = logs.any(|log| log.epochs == epochs && log.has_mail);
         world.is_mail_lost |= world.is_mail_saved && !has_mail;
         world.has_gone_on = has_mail && world.is_restored && world.is_replaced;
-        world.has_gone_on_beside_new_folder = fenced.len() == 2 && !world.names_folder(own, acker);
+        world.has_gone_on_beside_new_folder = fenced.len() == 2 && !world.is_witness(own, acker);
         for &it in fenced {
             (world.copies[it].promised, world.copies[it].own) = (own.epoch, None);
         }
@@ -328,6 +349,7 @@ impl DeposedActive {
         };
         let opened = world.copies[by].log;
         self.enrol(world, by, acker, published);
+        world.copies[acker].log.epochs |= 1 << own.epoch;
         world.feed(by, acker)?;
         world.copies[acker].log = opened;
         Some(())
@@ -365,6 +387,7 @@ impl Model for DeposedActive {
             let own = Some(record);
             World {
                 record,
+                feeds_unconfirmed: self.has(Mutation::FeedsEmptiedCopyUnconfirmed),
                 copies: [Replica { own, ..copy }, copy, copy],
                 ..World::default()
             }
@@ -393,7 +416,7 @@ impl Model for DeposedActive {
             for with in COPIES.into_iter().filter(|&it| it != by) {
                 steps.extend([Activate, ActivateWithAll, Probe].map(|it| it(by, with)));
                 steps.extend([Name, Drop, PutRecordBack].map(|it| it(by, with)));
-                steps.extend((!world.names_folder(own, with)).then_some(Feed(by, with)));
+                steps.extend((!world.is_witness(own, with)).then_some(Feed(by, with)));
                 steps.extend(may_save.then_some(SaveMail(by, with)));
             }
         }
@@ -414,7 +437,8 @@ impl Model for DeposedActive {
             }
             Step::ReplaceDisk(index) => {
                 let it = &mut next.copies[index];
-                (it.log, it.identity.folder, next.is_replaced) = (Log::default(), 1, true);
+                (it.log, next.is_replaced) = (Log::default(), true);
+                it.identity.folder = u8::from(!self.keeps_folder);
                 it.restart();
             }
             Step::Restart(by) | Step::StopCleanly(by) => {

@@ -9,6 +9,8 @@ const MODEL: DeposedActive = DeposedActive {
     writes: 5,
     restarts: 0,
     replaces_before_mail: false,
+    keeps_folder: false,
+    has_five_nodes: false,
     mutation: None,
 };
 
@@ -34,6 +36,29 @@ fn the_later_mail_is_kept() {
             ..MODEL
         }));
     }
+}
+
+#[test]
+fn it_is_kept_if_the_emptied_folder_keeps_its_id() {
+    let model = DeposedActive {
+        writes: 4,
+        restarts: 1,
+        keeps_folder: true,
+        ..MODEL
+    };
+    assert!(!loses_mail(model));
+    let mutation = Some(Mutation::FeedsEmptiedCopyUnconfirmed);
+    assert!(loses_mail(DeposedActive { mutation, ..model }));
+}
+
+#[test]
+fn it_is_kept_among_five_nodes_whose_majority_missed_the_failover() {
+    assert!(!loses_mail(DeposedActive {
+        writes: 4,
+        restarts: 1,
+        has_five_nodes: true,
+        ..MODEL
+    }));
 }
 
 #[test]

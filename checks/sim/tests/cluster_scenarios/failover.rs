@@ -394,3 +394,23 @@ fn an_epoch_that_the_coordinator_forgot_may_be_used_again() {
         assert_delivers_within(cluster, opener, 8 * SECOND);
     });
 }
+
+#[test]
+fn after_a_clean_stop_of_all_a_copy_that_missed_the_last_epoch_is_a_second_copy() {
+    scenario(|cluster, [first, one, other]| {
+        cluster.terminate(first);
+        assert_delivers_within(cluster, one, 4 * SECOND);
+        let missing = cluster.active().unwrap();
+        let last = if missing == one { other } else { one };
+        // One more epoch, in case the first to stop saw the one that followed its own.
+        cluster.switch_over(last);
+        cluster.run_for(3 * SECOND);
+        cluster.switch_over(missing);
+        cluster.run_for(3 * SECOND);
+        cluster.interrupt(&[missing, last]);
+        assert!(cluster.assignment().clean_stop.is_some());
+        cluster.start(first);
+        cluster.start(last);
+        assert_delivers_within(cluster, last, 8 * SECOND);
+    });
+}

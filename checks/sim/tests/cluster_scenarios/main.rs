@@ -6,6 +6,7 @@ mod converting;
 mod damage;
 mod deposed_actives;
 mod diverged;
+mod emptied_copies;
 mod failing_disks;
 mod failover;
 mod folders;

@@ -344,3 +344,12 @@ fn a_copy_that_forcing_brings_in_replaces_an_empty_one_and_may_then_die() {
         },
     );
 }
+
+#[test]
+fn a_dead_copy_is_rebuilt_though_the_staying_passive_is_cut_off_from_the_coordinator() {
+    moving(|cluster, [_, dead, staying]| {
+        cluster.kill(dead);
+        cluster.cut_off_coordinator(staying);
+        move_copy(cluster, dead, NEW);
+    });
+}

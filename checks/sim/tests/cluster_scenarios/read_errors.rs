@@ -102,7 +102,8 @@ fn a_last_block_that_stays_unreadable_on_any_one_copy_is_rebuilt_from_its_peers(
             let end = log_end(cluster);
             assert_eq!(cluster.replica(victim).store().checkpoint().position, end);
             let ring = cluster.replica(victim).store().config().log_bytes;
-            NODES.into_iter().for_each(|node| cluster.kill(node));
+            // After a crash of all, the block might hide a commit, and the database would wait.
+            cluster.interrupt(&nodes);
             fail_reads(
                 cluster,
                 victim,
@@ -123,4 +124,25 @@ fn a_last_block_that_stays_unreadable_on_any_one_copy_is_rebuilt_from_its_peers(
             assert_eq!(counts(cluster, victim).log_holes_found, holes);
         });
     }
+}
+
+#[test]
+fn a_holder_that_cannot_read_is_waited_for_though_the_other_shows_no_sign_of_being_old() {
+    scenario(|cluster, [forgetful, holder, behind]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.judge_by_clients_alone();
+        cluster.kill(behind);
+        cluster.run_for(4 * SECOND);
+        cluster.stop_noting_commits();
+        cluster.back_up_disk(forgetful);
+        cluster.deliver_to(forgetful, COLD, 1_000).unwrap();
+        cluster.kill(holder);
+        cluster.roll_back_disk(forgetful);
+        fail_reads(cluster, holder, FileKind::Log, 0..u64::MAX, u64::MAX);
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        assert!(!cluster.run_until(90 * SECOND, |it| it.active().is_some()));
+        cluster.disk(holder).clear_script();
+        start_all_and_await_an_active(cluster);
+    });
 }

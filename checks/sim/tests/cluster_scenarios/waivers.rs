@@ -68,3 +68,45 @@ fn an_acker_whose_watch_is_unbroken_fails_over_with_a_new_folder() {
         assert_delivers_within(cluster, acker, 4 * SECOND);
     });
 }
+
+#[test]
+fn nor_does_a_backup_from_before_the_waiver() {
+    moving(|cluster, [old, holder, emptied]| {
+        cluster.kill(holder);
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().ackers == [emptied]));
+        cluster.run_for(SECOND);
+        cluster.back_up_coordinator();
+        for node in [NEW, OTHER_NEW] {
+            cluster.kill(node);
+        }
+        assert!(cluster.run_until(SECOND, |it| it.assignment().waives_votes));
+        cluster.run_for(SECOND);
+        cluster.kill(old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, holder, 8 * SECOND);
+        cluster.kill(holder);
+        cluster.replace_folder(emptied);
+        cluster.restore_coordinator();
+        for node in [NEW, OTHER_NEW, old, emptied] {
+            cluster.start(node);
+        }
+        cluster.run_for(8 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}
+
+/// Its link is up, but its new disk hears too few nodes that have kept theirs.
+#[test]
+fn a_node_that_cannot_vote_does_not_keep_the_active_from_waiving() {
+    moving(|cluster, [active, heir, _]| {
+        cluster.kill(NEW);
+        cluster.wipe_disk(OTHER_NEW);
+        cluster.sever(OTHER_NEW, heir);
+        cluster.start(OTHER_NEW);
+        cluster.run_for(5 * SECOND);
+        cluster.kill(active);
+        assert_delivers_within(cluster, heir, 4 * SECOND);
+    });
+}

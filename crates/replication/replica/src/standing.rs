@@ -48,6 +48,11 @@ impl Standing {
         end_of(&self.runs)
     }
 
+    /// Such a copy is no witness of the past, even in the data folder that the record names.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.log_end().1 == Position::START && self.islands.is_empty()
+    }
+
     /// The epoch in which `known_commit` lies, or the log's last if it lies beyond that.
     pub(crate) fn known_commit_epoch(&self) -> Epoch {
         let run = self.runs.iter().rfind(|run| run.start < self.known_commit);

@@ -43,6 +43,9 @@ enum Stage {
     Greeting,
     /// The passive has diverged, so it is sent neither log nor seed.
     Suspended(Session),
+    /// The passive was emptied, and stays so until this active is confirmed. With any log, it would
+    /// pass for a witness of epochs that it has forgotten.
+    KeptEmpty(Session),
     Seeding {
         session: Session,
         index: u32,
@@ -96,6 +99,20 @@ impl Feed {
         (self.stage, self.ack) = (Stage::Suspended(session), None);
     }
 
+    pub fn keep_empty(&mut self, session: Session, standing: &Standing) {
+        (self.stage, self.ack) = (Stage::KeptEmpty(session), None);
+        self.follower = (standing.instance, standing.folder);
+    }
+
+    pub fn is_kept_empty(&self) -> bool {
+        matches!(self.stage, Stage::KeptEmpty(_))
+    }
+
+    /// It obeys this active, and has not diverged.
+    pub fn answers(&self) -> bool {
+        self.ack.is_some() || self.is_kept_empty()
+    }
+
     pub fn greet_now(&mut self) {
         self.restart();
         self.asked_at = None;
@@ -105,6 +122,7 @@ impl Feed {
         match &self.stage {
             Stage::Greeting => None,
             Stage::Suspended(session)
+            | Stage::KeptEmpty(session)
             | Stage::Seeding { session, .. }
             | Stage::Streaming(Stream { session, .. }) => Some(*session),
         }

@@ -180,11 +180,16 @@ impl Active {
                 let diverged = diverged
                     || common_end(&runs, &standing.runs) < standing.committed
                     || standing.is_given_up_by(&runs, published);
+                let is_emptied = published == epoch
+                    && standing.is_empty()
+                    && self.assignment.names_folder(from, standing.folder)
+                    && self.ackers.admitted.get(&from) != Some(&standing.instance);
                 match may_cut {
                     true if diverged => {
                         feed.suspend(session);
                         self.note_divergence(cx, from, session, standing.timeline);
                     }
+                    true if is_emptied => feed.keep_empty(session, &standing),
                     true => feed.follow(cx, session, &standing),
                     false => feed.restart(),
                 }

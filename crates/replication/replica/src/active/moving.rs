@@ -257,11 +257,10 @@ impl Active {
     fn may_finish(&self, cx: &Context, closing: Move, is_overdue: bool, version: u64) -> bool {
         let number = self.assignment.placement_number;
         let has_saved = |feed: &Feed| self.has_saved_placement(feed);
-        let is_excused = |feed: &Feed| is_overdue && !feed.keeps_up(cx);
         let mut staying = (self.copy_feeds()).filter(|(node, _)| **node != closing.leaving);
-        // If a staying copy is absent, the leaving one must remember in its stead, if it can.
-        let is_remembered = staying.all(|(_, feed)| has_saved(feed))
-            || (self.copy_feeds()).all(|(_, feed)| has_saved(feed) || is_excused(feed));
+        // If a staying copy is absent, the leaving one remembers in its stead, or else a quorum.
+        // One that follows, but cannot read the record, is as good as absent.
+        let is_remembered = is_overdue || staying.all(|(_, feed)| has_saved(feed));
         let is_alone = !self.copy_feeds().any(|(_, feed)| has_saved(feed));
         // An acker that answers will commit more, and the new copy then reads its pages again.
         let joining = self.feeds[&closing.joining].ack;

@@ -17,7 +17,7 @@ impl Active {
         }
         let is_in_doubt = self.is_in_doubt(cx);
         let is_awaited = |node: &NodeId| match is_in_doubt {
-            true => self.assignment.placement().has_voter(*node) && self.feeds[node].ack.is_none(),
+            true => self.assignment.placement().has_voter(*node) && !self.feeds[node].answers(),
             false => self.assignment.copies.contains(node),
         };
         let is_moving = self.assignment.moving.or(self.assignment.closing).is_some();
@@ -39,7 +39,7 @@ impl Active {
 
     /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
     pub fn standings(&self, cx: &Context) -> Heard {
-        let passives = self.copy_feeds().filter(|(_, feed)| feed.ack.is_some());
+        let passives = self.copy_feeds().filter(|(_, feed)| feed.answers());
         let trusted = Standing {
             trusted: true,
             ..Standing::default()

@@ -50,7 +50,7 @@ impl Active {
     }
 
     /// A passive that has restarted may have lost a promise with its disk. Among three nodes nobody
-    /// else could tell, so only a folder that the record does not name is held up.
+    /// else could tell, so only an emptied copy is held up, or a folder that the record does not name.
     pub(super) fn is_newcomer(&self, cx: &Context, node: NodeId, feed: &Feed) -> bool {
         let (instance, folder) = feed.follower;
         let is_named = self.assignment.names_folder(node, folder)
@@ -66,7 +66,8 @@ impl Active {
     /// An acker that counts can confirm this active too, and so can all the copies together.
     pub(super) fn review_newcomers(&mut self, cx: &Context) {
         let present = self.copy_feeds().filter(|&(&node, feed)| {
-            feed.ack.is_some_and(|ack| ack.caught_up) && self.is_newcomer(cx, node, feed)
+            feed.is_kept_empty()
+                || (feed.ack.is_some_and(|ack| ack.caught_up) && self.is_newcomer(cx, node, feed))
         });
         let instances = Vec::from_iter(present.map(|(&node, feed)| (node, feed.follower.0)));
         let known = self.ackers.newcomers.take();
@@ -83,12 +84,15 @@ impl Active {
             }
         });
         let Proof(probe) = newcomers.proof;
-        let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= probe);
+        let has_echoed =
+            |feed: &Feed| feed.is_kept_empty() || feed.ack.is_some_and(|ack| ack.probe >= probe);
         if probe <= self.proven
             || self.copy_feeds().all(|(_, feed)| has_echoed(feed))
             || self.is_confirmed(cx, newcomers.version)
         {
             self.ackers.admitted.extend(newcomers.instances);
+            let emptied = self.feeds.values_mut().filter(|it| it.is_kept_empty());
+            emptied.for_each(Feed::greet_now);
         } else {
             self.ackers.newcomers = Some(newcomers);
         }
@@ -148,7 +152,9 @@ impl Active {
         let mut tally = cx.tally(version);
         // Votes under an earlier watch say nothing of what the coordinator has forgotten since.
         let is_stale = version == 0 && !tally.has_watched;
+        // Only its own node asks the archive for a later epoch, before it votes.
         tally.is_waived = is_stale
+            || tally.silent.contains(&cx.me)
             || self.assignment.waives_votes
             || cx.coordinator.proposal().is_some_and(|it| it.waives_votes)
             || self.waiver_ended.is_some_and(|it| it.0 > self.proven);

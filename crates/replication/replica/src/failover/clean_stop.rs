@@ -29,7 +29,7 @@ pub struct CleanStop {
 }
 
 /// Whether the copies that answer are known to hold every commit between them. Two must have followed
-/// that active, so an empty disk makes no pair with a copy that has been replaced unawares.
+/// that active or an earlier one, so an empty disk makes no pair with a copy that has been replaced unawares.
 pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
     let is_valid = |stop: &&CleanStop| !record.doubted && stop.epoch == record.published_epoch;
     let Some(stop) = record.clean_stop.as_deref().filter(is_valid) else {
@@ -44,5 +44,8 @@ pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
         Some(run.end)
     };
     let ends = Vec::from_iter(heard.values().filter_map(end));
-    ends.len() >= 2 && ends.iter().any(|&end| end >= stop.position)
+    let stopped_earlier = heard.iter().filter(|&(&node, its)| {
+        record.names_folder(node, its.folder) && (Epoch(1)..stop.epoch).contains(&its.log_end().0)
+    });
+    ends.len() + stopped_earlier.count() >= 2 && ends.iter().any(|&end| end >= stop.position)
 }

@@ -2,12 +2,11 @@
 //!
 //! A disk that is not mounted looks like an empty one. Its copy answers truthfully that it has
 //! nothing, while the mail lies intact beneath. One such answer is survived like any lying disk.
-//! So is the answer of a copy that could not read its own folder, and two of either kind are not.
+//! A copy that could not read its own folder is waited for, since going on would overwrite what it holds.
 
 use candor_store::Position;
 
-use super::{Heard, rule};
-use crate::standing::Standing;
+use super::{Heard, clean_stop, rule};
 use crate::{Assignment, NodeId};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,11 +59,15 @@ pub(super) fn unread(assignment: &Assignment, heard: &Heard, pairs: &[[NodeId; 2
     let may_lack = |node: &NodeId| {
         has_unread(node) || is_old(node) || folder_of(*node, assignment, heard) != Folder::Current
     };
-    // A restored coordinator does not know the pairs.
-    let is_blind = match assignment.doubted {
-        true => heard.keys().filter(|node| may_lack(node)).count() >= 2,
-        false => pairs.iter().any(|pair| pair.iter().all(may_lack)),
+    // Otherwise the other copy of its pair may have lost its last writes without a trace.
+    let is_end_known =
+        rule::can_resume(assignment, heard) || clean_stop::is_reached(assignment, heard);
+    let hides_commit = |pair: &[NodeId; 2]| match is_end_known {
+        true => pair.iter().all(may_lack),
+        false => pair.iter().any(has_unread),
     };
+    // A restored coordinator does not know the pairs.
+    let is_blind = assignment.doubted || pairs.iter().any(hides_commit);
     (heard.keys().copied())
         .filter(|node| is_blind && has_unread(node))
         .collect()
@@ -74,7 +77,7 @@ fn folder_of(node: NodeId, assignment: &Assignment, heard: &Heard) -> Folder {
     let has_history = heard.values().any(|its| its.known_commit > Position::START);
     match (heard.get(&node), assignment.members.get(&node)) {
         // A restored coordinator does not know the folders. Only an empty log shows a new one then.
-        (Some(its), _) if assignment.doubted && has_history && is_empty(its) => Folder::New,
+        (Some(its), _) if assignment.doubted && has_history && its.is_empty() => Folder::New,
         (Some(its), Some(member)) if !assignment.doubted && its.folder != member.folder => {
             match member.former_folder == Some(its.folder) {
                 true => Folder::Former,
@@ -82,11 +85,7 @@ fn folder_of(node: NodeId, assignment: &Assignment, heard: &Heard) -> Folder {
             }
         }
         // A member has synced the record that opens an epoch.
-        (Some(its), Some(_)) if is_empty(its) && !its.has_unread => Folder::Emptied,
+        (Some(its), Some(_)) if its.is_empty() && !its.has_unread => Folder::Emptied,
         _ => Folder::Current,
     }
-}
-
-fn is_empty(standing: &Standing) -> bool {
-    standing.log_end().1 == Position::START && standing.islands.is_empty()
 }

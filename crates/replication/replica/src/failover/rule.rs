@@ -44,7 +44,8 @@ pub enum WaitReason {
     NewFolders,
     #[error(
         "the newest mail may be in a log that gives read errors; check that disk. \
-         Nothing was discarded, and it is read again every few seconds"
+         Nothing was discarded, and it is read again every few seconds. If the errors stay: stop \
+         that node, move this database's folder out of its data folder, and start it"
     )]
     UnreadableLog,
     #[error(
@@ -204,7 +205,7 @@ pub fn judge(
 /// The copies on `chain`'s timeline, if another that they never knew may have begun after it.
 ///
 /// Each timeline is a gap above the last that its copies knew, so a higher one need not be later.
-/// It is, if the record names it, or if two copies have it and the record does not name the other.
+/// Only a record that names it, and was never restored, shows that it is.
 fn unordered_timeline(
     chain: &[Run],
     record: &Assignment,
@@ -226,7 +227,6 @@ fn unordered_timeline(
         (Epoch(1)..timeline).contains(&its.timeline)
             && !own().any(is_on_chain)
             && !own().all(chain::is_only_opened)
-            && (holders.len() < 2 || its.timeline <= published)
     };
     // The other's copies have no voice if this timeline's have moved, but the record speaks for them.
     // A forcing that went on from an earlier epoch of the record's timeline knew of that.
@@ -237,7 +237,7 @@ fn unordered_timeline(
     let is_unordered = match published < timeline {
         true => is_record_rival || heard.values().any(is_rival),
         // A backup that names this timeline may be from before the other began.
-        false => record.doubted && holders.len() < 2 && heard.values().any(is_rival),
+        false => record.doubted && heard.values().any(is_rival),
     };
     is_unordered.then_some(holders)
 }
@@ -368,7 +368,7 @@ mod tests {
             assert_eq!(awaited(0, [&lower, &lower, &higher]), Some(1));
             assert_eq!(awaited(low, [&lower, &higher, &higher]), Some(2));
             assert_eq!(awaited(low, [&higher, &higher, &higher]), Some(3));
-            assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
+            assert_eq!(awaited(0, [&lower, &higher, &higher]), Some(2));
             assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
             assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
         }
@@ -394,7 +394,7 @@ mod tests {
         };
         let waits = Some(WaitReason::TwoTimelines);
         assert_eq!(reason([&lower, &lower, &higher]), waits);
-        assert_eq!(reason([&lower, &higher, &higher]), None);
+        assert_eq!(reason([&lower, &higher, &higher]), waits);
     }
 
     #[test]

@@ -11,6 +11,8 @@ use crate::context::Context;
 use crate::{Action, Assignment, InstanceId, NodeId};
 
 const POLL_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A node that is up, but has owed a vote for this long, is not counted on for a quorum.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The nodes among which a quorum is counted. Both sets only grow, and no number is used twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub(crate) struct Quorum {
     polled_at: Duration,
     /// The highest version and the last watch that each node has answered, while its link lasts.
     votes: BTreeMap<NodeId, Ticket>,
+    /// When each node was first polled after its last vote.
+    owing_since: BTreeMap<NodeId, Duration>,
     /// A majority has answered since this watch began.
     vouched_watch: Option<u64>,
     /// Since this watch began, two copies in folders that the record names have been in its epoch.
@@ -109,6 +113,7 @@ impl Quorum {
 
     pub fn forget(&mut self, node: NodeId) {
         self.votes.remove(&node);
+        self.owing_since.remove(&node);
     }
 
     fn is_majority(&self, has_voted: impl Fn(&Ticket) -> bool) -> bool {
@@ -131,6 +136,7 @@ impl Context {
             && (shown.serving)
                 .is_some_and(|it| it.0 != self.me && self.has_promised(shown.epoch, it))
             && known.is_some_and(|it| it.names_folder(self.me, self.folder))
+            && self.store.end().last.epoch > Epoch(0)
         {
             self.quorum.paired_watch = Some(shown.watch);
         }
@@ -158,10 +164,14 @@ impl Context {
         self.quorum.vouched_watch != self.watch()
     }
 
-    /// Whether the nodes that are up would be too few for a failover, if this one died.
+    /// Whether the nodes that are up and can vote would be too few for a failover, if this one died.
     pub fn is_needed_for_quorum(&self) -> bool {
         let voters = &self.quorum.voters.enrolled;
-        self.quorum.is_needed() && 2 * voters.intersection(&self.up).count() < voters.len()
+        let can_vote = |node: &&NodeId| {
+            (self.quorum.owing_since.get(node)).is_none_or(|&at| self.since(at) < VOTE_TIMEOUT)
+        };
+        self.quorum.is_needed()
+            && 2 * voters.intersection(&self.up).filter(can_vote).count() < voters.len()
     }
 
     /// A poll or a vote may be lost, and a node may have had no vote to give.
@@ -180,8 +190,10 @@ impl Context {
             (**node == self.me || up.contains(node))
                 && !quorum.votes.get(node).is_some_and(has_voted)
         };
-        let due = quorum.voters.enrolled.iter().filter(is_due);
-        (self.actions).extend(due.map(|&node| Action::Poll(node, poll.clone())));
+        for &node in quorum.voters.enrolled.iter().filter(is_due) {
+            quorum.owing_since.entry(node).or_insert(self.now);
+            self.actions.push_back(Action::Poll(node, poll.clone()));
+        }
         quorum.polled_at = self.now;
     }
 
@@ -190,6 +202,7 @@ impl Context {
             return;
         }
         let (watch, quorum) = (self.watch(), &mut self.quorum);
+        quorum.owing_since.remove(&node);
         quorum.latest.merge(&vote.seen);
         quorum.voters.merge(&vote.voters);
         let last = quorum.votes.entry(node).or_insert(vote.ticket);

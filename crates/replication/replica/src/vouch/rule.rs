@@ -67,17 +67,18 @@ impl Tally {
 
 /// Whether one of these copies took part in whatever the coordinator may have forgotten. That took two
 /// copies, so two of three will do, but only in folders that the record names: any other may be newer.
+/// An empty copy remembers nothing, whatever its folder.
 fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
     let named = (heard.iter()).filter(|&(&node, its)| claim.names_folder(node, its.folder));
-    named.count() >= 2 || claim.copies.iter().all(|node| heard.contains_key(node))
+    named.filter(|(_, its)| !its.is_empty()).count() >= 2
+        || claim.copies.iter().all(|node| heard.contains_key(node))
 }
 
 /// The rule of [`judge`], and beyond it:
 ///
 /// | the nodes                                        | the activation                          |
 /// |--------------------------------------------------|-----------------------------------------|
-/// | are three, one silent and one in a new folder    | waits, unless the watch is unbroken     |
-/// | were waived, and the copies are as above         | the same                                |
+/// | have one copy silent, and one empty or in a new folder | waits, unless the watch is unbroken |
 /// | have seen a later record                         | is judged as after a restore            |
 /// | have seen copies or a forcing unknown to these   | waits for those copies                  |
 /// | give no quorum                                   | waits, unless the active knows, or has waived that |
@@ -141,9 +142,6 @@ pub fn judge_with_votes(
             (false, false) => return wait(WaitReason::NoQuorum, &tally.silent),
         }
     }
-    // No other node need have heard of a failover under the waiver.
-    match claim.waives_votes {
-        true => without_votes(permit, tally.has_watched_pair),
-        false => Ok(permit),
-    }
+    // No other node need have heard of a failover under a waiver, and the record may be from before that.
+    without_votes(permit, tally.has_watched_pair)
 }

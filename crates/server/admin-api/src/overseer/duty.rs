@@ -117,7 +117,15 @@ impl Duty {
         if reach < 2 {
             return Ok(false);
         }
-        let is_cut_off = |lease: PlannerLease| !host.is_up(lease.holder) && lease.reach < reach;
+        // A holder that lacks one link cannot order that node's actives. Two of its renewals must show
+        // that, since a node that has just started is not linked to all at the same moment.
+        let earlier = last.and_then(|(it, _)| it).filter(|it| it.reach < reach);
+        let has_lasted = |lease: PlannerLease| {
+            earlier.is_some_and(|it| it.holder == lease.holder && it != lease)
+        };
+        let is_cut_off = |lease: PlannerLease| {
+            lease.reach < reach && (!host.is_up(lease.holder) || has_lasted(lease))
+        };
         let may = |lease: Option<PlannerLease>| {
             has_lapsed(lease)
                 || lease.map_or(self.rank() == Some(0), |it| {

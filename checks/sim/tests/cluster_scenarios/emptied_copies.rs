@@ -1,0 +1,60 @@
+//! A copy loses its files, but its data folder keeps the id that the record names.
+
+use super::*;
+
+/// The coordinator and `emptied` forget a failover. Only `holder`, which is down, has the later mail.
+fn keeps_the_later_mail(event: fn(&mut Cluster, [NodeId; 3])) {
+    let script = |cluster: &mut Cluster,
+                  nodes @ [old, holder, emptied]: [NodeId; 3],
+                  restore: fn(&mut Cluster)| {
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        assert_delivers_within(cluster, holder, 4 * SECOND);
+        cluster.kill(holder);
+        cluster.wipe_disk(emptied);
+        restore(cluster);
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        cluster.start(emptied);
+        cluster.run_for(5 * SECOND);
+        event(cluster, nodes);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    };
+    for restore in [
+        Cluster::restore_coordinator,
+        Cluster::restore_coordinator_visibly,
+    ] {
+        (0..2).for_each(|seed| scenario_of(seed, |cluster, nodes| script(cluster, nodes, restore)));
+        super::moves::moving(|cluster, nodes| script(cluster, nodes, restore));
+    }
+}
+
+#[test]
+fn a_deposed_active_does_not_go_on_with_an_emptied_copy() {
+    keeps_the_later_mail(|_, _| {});
+}
+
+#[test]
+fn nor_do_the_two_fail_over_after_a_restart() {
+    keeps_the_later_mail(|cluster, [old, _, emptied]| {
+        for node in [emptied, old] {
+            cluster.terminate(node);
+            cluster.start(node);
+        }
+    });
+}
+
+#[test]
+fn an_active_whose_watch_is_unbroken_goes_on_with_an_emptied_copy() {
+    scenario(|cluster, [active, dead, emptied]| {
+        cluster.run_for(SECOND);
+        cluster.kill(dead);
+        cluster.wipe_disk(emptied);
+        cluster.start(emptied);
+        assert_delivers_within(cluster, active, 4 * SECOND);
+    });
+}
