@@ -12,7 +12,7 @@ The pages cross the links, so any node takes the command. The same question lets
 
 **Lost or deleted?** A restore from the archive wants deleted mail back. This command runs over 12,000 accounts at once, and does not. No message says at which position of the log it came, and the
 state at the fork is gone. Dates say nothing, since APPEND sets them. UIDs rise, though: whatever lies below a message that both sides have was there before the fork. That rule stops at
-the first UID which names two different messages. It errs towards putting mail back.
+the first UID which names two different messages. That was [not safe](bugs/put-back-took-lost-mail-for-deleted.md), so folders now record where a timeline began.
 
 **Whose account?** An address that was added after the fork may be another person's, so it gets mail only with `--same-owner`. No account is made, since one that is missing may have been deleted on purpose.
 

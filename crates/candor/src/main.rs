@@ -45,6 +45,7 @@ fn main() -> ExitCode {
             process::complain(format_args!("candor: {error:#}"));
             let is_damage = error.is::<cli::verify::DamageRemains>()
                 || error.is::<cli::archive::ArchiveDamaged>()
+                || error.is::<cli::restore::PartlyRestored>()
                 || error.is::<cli::migrate::PartlySalvaged>();
             match is_damage {
                 true => ExitCode::from(3),

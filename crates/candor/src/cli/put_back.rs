@@ -34,6 +34,11 @@ pub struct Arguments {
     // it once you know that it is one person. Nothing was measured: journal/putting-mail-back.md.
     #[arg(long, requires = "user")]
     same_owner: bool,
+    /// Exit with 0 though passwords, aliases or other settings differ from the copy's
+    // Lets the command end once the operator has seen to each difference. Off, since a forcing may have
+    // undone those settings. Nothing was measured: journal/bugs/put-back-named-no-lost-setting.md.
+    #[arg(long)]
+    accept_differences: bool,
 }
 
 impl Arguments {
@@ -43,7 +48,7 @@ impl Arguments {
         let SetAsideCopies { copies, silent } = client.read(&path, &()).await?;
         if !silent.is_empty() {
             say(format_args!(
-                "Not asked, for want of an answer: {}",
+                "PROBLEM: not asked, for want of an answer: {}",
                 name_nodes(&silent)
             ));
         }
@@ -51,7 +56,7 @@ impl Arguments {
             !copies.is_empty(),
             "no node that answers has set aside a copy of database {id}"
         );
-        let (mut messages, mut problems) = (0, 0);
+        let (mut messages, mut problems, mut differences) = (0, silent.len() as u64, 0);
         for copy in copies {
             say(format_args!("From {}, on node {}:", copy.path, copy.node));
             let mut order = PutBack {
@@ -64,7 +69,11 @@ impl Arguments {
             };
             loop {
                 let report = client.run_chore_with(&path, &order).await;
-                let PutBackReport { accounts, next } = match report {
+                let PutBackReport {
+                    accounts,
+                    next,
+                    damage,
+                } = match report {
                     Ok(report) => report,
                     // The other copies may still be read.
                     Err(error) => {
@@ -75,10 +84,15 @@ impl Arguments {
                 for account in &accounts {
                     say(describe(account));
                     messages += account.messages;
+                    differences += account.differences.len();
                     problems += u64::from(account.problem.is_some());
                 }
                 order.after = next;
                 if order.after.is_none() {
+                    if let Some(damage) = damage {
+                        problems += 1;
+                        say(format_args!("  PROBLEM: {damage}"));
+                    }
                     break;
                 }
             }
@@ -87,7 +101,11 @@ impl Arguments {
         say(format_args!("{verb} back {}", count(messages, "message")));
         ensure!(
             problems == 0,
-            "some mail is not back, so keep the copies: see each PROBLEM above"
+            "some mail may not be back, so keep the copies: see each PROBLEM above"
+        );
+        ensure!(
+            differences == 0 || self.accept_differences,
+            "some settings differ from a copy's. Set again those that were undone, and then add --accept-differences"
         );
         Ok(())
     }
@@ -101,6 +119,15 @@ fn describe(account: &AccountReport) -> String {
     }
     if account.failed > 0 {
         line += &format!("; {} could not be read", account.failed);
+    }
+    for name in &account.scripts {
+        line += &format!("; the Sieve script {name:?}, not made active");
+    }
+    if !account.differences.is_empty() {
+        line += &format!(
+            "; DIFFERENT in the copy: {}",
+            account.differences.join(", ")
+        );
     }
     if let Some(problem) = &account.problem {
         line += &format!("; PROBLEM: {problem}");

@@ -169,6 +169,10 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     Ok(identity)
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the folders' mail is back, but not all of the account: see NOT RESTORED above")]
+pub struct PartlyRestored;
+
 pub async fn user(
     client: &Client,
     address: &Address,
@@ -195,9 +199,6 @@ pub async fn user(
     for folder in &done.folders_created {
         say(format_args!("made the folder {folder:?} again"));
     }
-    for (folder, why) in &done.folders_left_out {
-        say(format_args!("left out: the empty folder {folder:?}: {why}"));
-    }
     for name in &done.scripts_put_back {
         say(format_args!(
             "put back the Sieve script {name:?}, but did not make it active"
@@ -223,6 +224,10 @@ pub async fn user(
         "put back {messages} ({})",
         ByteSize(done.bytes)
     ));
+    for part in &done.not_restored {
+        say(format_args!("NOT RESTORED: {part}"));
+    }
+    ensure!(done.not_restored.is_empty(), PartlyRestored);
     Ok(())
 }
 

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::Operator;
 use super::error::parse_body;
-use super::routes::{Holder, Role, Subject};
-use super::user_restore::{self, RestoreUser, UserRestored};
+use super::routes::Subject;
+pub(super) use super::user_restore::run as restore;
 use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
@@ -214,39 +214,6 @@ pub(super) async fn delete(
         });
     }
     result.map(|_| StatusCode::NO_CONTENT)
-}
-
-/// Only the role that deletes accounts may bring back a deleted one, or its mail.
-pub(super) async fn restore(
-    State(admin): Shared,
-    Extension(Holder { role, .. }): Extension<Holder>,
-    Extension(operator): Extension<Operator>,
-    Path(address): Path<String>,
-    body: Bytes,
-) -> Result<Json<UserRestored>, ApiError> {
-    let name = address.parse()?;
-    let address = admin.first_address(&name).await?;
-    if role < Role::Admin {
-        let RestoreUser { same_owner, .. } = parse_body(&body)?;
-        match read_record(&admin.service, &address).await {
-            Ok(_) if !same_owner => {}
-            Ok(_) | Err(Refusal::NoSuchAccount) => {
-                let (needed, held) = (Role::Admin.name(), role.name());
-                return Err(ApiError::BeyondRole { needed, held });
-            }
-            Err(refusal) => return Err(refusal.into()),
-        }
-    }
-    let mut restored =
-        user_restore::run(State(admin.clone()), Path(address.to_string()), body).await?;
-    // The name that was given, or else the one that it had at that time.
-    let wanted = (address != name).then_some(name).or(restored.name.take());
-    if let Some(name) = wanted.filter(|_| role >= Role::Admin)
-        && admin.give_name_back(&operator, &address, &name).await?
-    {
-        restored.name = Some(name);
-    }
-    Ok(restored)
 }
 
 /// For a change that overwrites or destroys, and so must not be sent once its operator has gone.

@@ -163,15 +163,33 @@ impl SetAsideCopy {
 pub struct SetAsideSnapshot {
     copy: SetAsideCopy,
     map: FlushMap,
+    has_hole: bool,
 }
 
 impl SetAsideSnapshot {
     pub fn open(mut config: Config) -> Step<Result<Self, StoreError>> {
         Routine::start(move |io| async move {
             let found = recover(&io, &mut config, OpenMode::Existing).await?;
+            let scan = &found.scan;
+            // Records of an earlier epoch are left over from a tail that a failover has cut.
+            let goes_on = scan
+                .islands
+                .iter()
+                .any(|it| it.epoch >= scan.end.last.epoch);
+            let has_hole = goes_on || (scan.records.is_empty() && scan.before_checkpoint.is_some());
             let (copy, map) = SetAsideCopy::with_map(config, found);
-            Ok(Self { copy, map })
+            Ok(Self {
+                copy,
+                map,
+                has_hole,
+            })
         })
+    }
+
+    /// Where the log breaks off, if it is known to be damaged there. The snapshot ends at that place:
+    /// nothing tells which pages the lost records have changed, so later ones could lead to stale pages.
+    pub fn hole(&self) -> Option<Position> {
+        self.has_hole.then_some(self.copy.end)
     }
 
     pub fn timeline(&self) -> Epoch {

@@ -110,18 +110,17 @@ impl Admin {
         Ok(alias.account)
     }
 
-    /// An account that a restore has made again has only its first address. False if that stays so.
+    /// For an account that a restore has made again. False if it has been given a name since.
     pub(crate) async fn give_name_back(
         &self,
         operator: &Operator,
-        first_address: &Address,
+        (first_address, id): (&Address, candor_mail::AccountId),
         name: &Address,
     ) -> Result<bool, ApiError> {
-        match self.meaning(name).await? {
-            Meaning::Alias(alias, account)
-                if account.first_address == *first_address
-                    && account.profile.naming.name.is_none()
-                    && account.profile.incarnation.account_id() != alias.id =>
+        match self.meaning(first_address).await? {
+            Meaning::FirstAddress(account)
+                if account.profile.incarnation.account_id() == id
+                    && account.profile.naming.version == 0 =>
             {
                 self.rename(operator, &account, name).await.map(|()| true)
             }

@@ -122,6 +122,8 @@ impl Inventory {
         for folder in before.folders.into_iter().filter(|it| is_held(it.id)) {
             if self.folders.iter().all(|it| it.id != folder.id) {
                 let name = before.names.iter().find(|it| it.name == folder.name);
+                self.names
+                    .retain(|it| it.is_folder || it.name != folder.name);
                 self.names.extend(name.cloned());
                 self.folders.push(folder);
             }

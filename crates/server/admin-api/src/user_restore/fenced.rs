@@ -3,8 +3,8 @@
 //! Its changes are refused once the address has another account, and its messages once a later run
 //! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
 
+use candor_mail::{AccountId, Request, RetentionChange, Step, TransferId};
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
-use candor_mail::{Request, RetentionChange, Step, TransferId};
 use candor_protocol::MailService;
 use candor_service::HostService;
 use candor_store::Epoch;
@@ -30,6 +30,18 @@ impl Fenced {
             is_for_hold: false,
             run: TransferId(getrandom::u64().expect("the system has random numbers")),
         })
+    }
+
+    pub fn account_id(&self) -> AccountId {
+        self.incarnation.account_id()
+    }
+
+    /// For the same account, after its sessions may have been ended.
+    pub async fn renewed(self, user: &Address) -> Result<Self, Refusal> {
+        let new = Self::new(&self.service, user).await?;
+        (new.account_id() == self.account_id())
+            .then_some(new)
+            .ok_or(Refusal::NoSuchAccount)
     }
 
     pub fn for_hold(&self) -> Self {

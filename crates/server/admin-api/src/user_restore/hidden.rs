@@ -7,8 +7,8 @@ use candor_mail::{Address, Answer, Change, Flags, FolderId, Query, Refusal, Uid,
 use candor_mail::{RetentionAnswer, RetentionQuery};
 use candor_protocol::intake::Budget;
 
+use super::comparing::outline;
 use super::fenced::Fenced;
-use super::outline;
 use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
 use crate::ApiError;
 
@@ -28,9 +28,9 @@ impl Hidden {
         budget: &Budget,
         user: &Address,
         then: &mut Reader<'_>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Result<(), Refusal>, ApiError> {
         let (service, place) = (service.for_hold(), (user, self.folder.as_str()));
-        Ok(super::put_back(&service, budget, place, then, &self.message).await??)
+        super::put_back(&service, budget, place, then, &self.message).await
     }
 
     pub async fn put_back(
@@ -39,7 +39,7 @@ impl Hidden {
         budget: &Budget,
         user: &Address,
         then: &mut Reader<'_>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Result<(), Refusal>, ApiError> {
         let (name, uses) = (|| self.folder.clone(), Uses::NONE);
         match service
             .change(user, Change::CreateFolder { name: name(), uses })
@@ -53,7 +53,7 @@ impl Hidden {
                     .await?;
             }
         }
-        Ok(super::put_back(service, budget, (user, &self.folder), then, &self.message).await??)
+        super::put_back(service, budget, (user, &self.folder), then, &self.message).await
     }
 }
 
@@ -79,7 +79,7 @@ pub(super) async fn find_gone(
     for message in (present.messages.values()).chain(still_hidden.iter().map(|it| &it.message)) {
         alike_now.entry(outline(message)).or_default().push(message);
     }
-    let (mut known, mut gone) = (BTreeSet::new(), Vec::new());
+    let (mut known, mut chosen, mut gone) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for candidate in hidden.into_iter().rev() {
         let key = outline(&candidate.message);
         for alike in alike_then.remove(&key).unwrap_or_default() {
@@ -88,7 +88,17 @@ pub(super) async fn find_gone(
         for alike in alike_now.remove(&key).unwrap_or_default() {
             known.insert((key, now.digest(alike).await?));
         }
-        if known.insert((key, then.digest(&candidate.message).await?)) {
+        let digest = match then.digest(&candidate.message).await {
+            // Putting it back reports the damage, and goes on with the others.
+            Err(_) if matches!(then, Reader::SetAside(..)) => {
+                gone.push(candidate);
+                continue;
+            }
+            digest => digest?,
+        };
+        // What a hold has kept may not come back, so it must not stand in for the same message as hidden.
+        let content = (key, digest);
+        if !known.contains(&content) && chosen.insert((content, candidate.is_kept_by_hold())) {
             gone.push(candidate);
         }
     }
@@ -122,7 +132,7 @@ pub(super) async fn list(reader: &mut Reader<'_>) -> Result<Vec<Hidden>, ApiErro
                 uid: Uid(0),
                 unfiled: Some(Unfiled::Hidden(found.id)),
                 precedes_long_change: false,
-                flags: found.flags,
+                flags: Some(found.flags.into()),
                 date: found.date,
                 bytes: found.bytes,
             };

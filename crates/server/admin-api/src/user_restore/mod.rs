@@ -1,37 +1,39 @@
 //! `POST /v1/users/<address>/restore`: puts back the messages that an account had at some time, and
 //! has no longer.
-//!
-//! A message is still there if it has its old UID, or if some message that is new since then has
-//! its date and bytes. So one that was moved is not doubled, and a second run goes on where the
-//! first stopped.
 
 pub(crate) mod archived;
+mod comparing;
 mod fenced;
+mod folders;
 mod hidden;
 mod outbox;
 pub(crate) mod reader;
+mod revival;
 pub mod set_aside;
+mod source;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_archive::{ArchiveError, UnixMs};
-use candor_login::EXTERNAL;
-use candor_mail::{Account, Address, Answer, Change, Folder, Query, Refusal};
-use candor_mail::{INBOX, InternalDate, Revival, SEPARATOR, ScriptEdit, Uses};
+use axum::{Extension, Json};
+use candor_archive::UnixMs;
+use candor_mail::{AccountId, Address, Answer, Change, Folder, Refusal};
+use candor_mail::{INBOX, Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
+use super::connection::Operator;
 use super::error::parse_body;
+use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
-use archived::Archived;
+use comparing::{find_gone, inventories};
 use fenced::Fenced;
-use reader::{Inventory, Message, Reader};
+use folders::{create_folder, find_again, homes, those_with_mail_first, uses_of};
+use reader::{Message, Reader};
 
 /// Bounds the memory, and spares runs through this node being [`Fenced`] off by each other.
 static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -66,19 +68,52 @@ pub struct UserRestored {
     pub unhidden: u64,
     pub messages: u64,
     pub bytes: u64,
+    /// What the account has lost, and this run did not bring back, in words.
+    #[serde(default)]
+    pub not_restored: Vec<String>,
 }
 
+/// A restore, as it was asked for.
+struct Order {
+    operator: Operator,
+    is_admins: bool,
+    /// As it was given, and the first address that it stands for today.
+    name: Address,
+    user: Address,
+    /// The account that was there at that moment. If there was one, no other is filled or made.
+    meant: Option<AccountId>,
+    at: UnixMs,
+    is_same_owner: bool,
+}
+
+/// Only the role that deletes accounts may bring back a deleted one, or its mail.
 pub(super) async fn run(
     State(admin): Shared,
-    Path(address): Path<String>,
+    Extension(Holder { role, .. }): Extension<Holder>,
+    Extension(operator): Extension<Operator>,
+    Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<UserRestored>, ApiError> {
-    let (address, RestoreUser { at, same_owner }) = (address.parse()?, parse_body(&body)?);
-    let at = parse_time(&at).map_err(ApiError::BadRequest)?;
+    let (name, RestoreUser { at, same_owner }) = (name.parse()?, parse_body(&body)?);
+    let user = admin.first_address(&name).await?;
+    let meant = revival::present_account(&admin, &user).await?;
+    if role < Role::Admin && (same_owner || meant.is_none()) {
+        let (needed, held) = (Role::Admin.name(), role.name());
+        return Err(ApiError::BeyondRole { needed, held });
+    }
+    let order = Order {
+        operator,
+        is_admins: role >= Role::Admin,
+        name,
+        user,
+        meant,
+        at: parse_time(&at).map_err(ApiError::BadRequest)?,
+        is_same_owner: same_owner,
+    };
     let runtime = admin.host().archive().ok_or(ApiError::NoArchive)?.1.clone();
     // It ends with its request, when the set is dropped.
     let mut task = tokio::task::JoinSet::new();
-    let work = candor_cluster::requester::inherited(restore(admin, address, at, same_owner));
+    let work = candor_cluster::requester::inherited(restore(admin, order));
     task.spawn_on(work, &runtime);
     match task.join_next().await {
         Some(Ok(outcome)) => outcome.map(Json),
@@ -86,98 +121,21 @@ pub(super) async fn run(
     }
 }
 
-async fn restore(
-    admin: Arc<Admin>,
-    user: Address,
-    at: UnixMs,
-    is_same_owner: bool,
-) -> Result<UserRestored, ApiError> {
+async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiError> {
     let _turn = ONE_AT_A_TIME.lock().await;
-    let (host, mut done) = (admin.host(), UserRestored::default());
-    let history = host.archive().ok_or(ApiError::NoArchive)?.0;
-    let database = crate::growth::archived::database_at(host, history, &user, at).await?;
-    // The last seconds are not there yet. An older time needs no flush, so its failure can be borne.
-    let flushed = super::archive::flush_one(host, database).await;
-    let snapshot = match history
-        .snapshot(database, host.identity(database), at)
-        .await
-    {
-        Err(error @ ArchiveError::NoRestorePoint { .. }) => {
-            return Err(ApiError::Archive(format!(
-                "{error}. Only this cluster's own history was read. If `candor restore` made the \
-                 cluster, earlier times are in the history that it came from: see docs/operating/archive.md"
-            )));
-        }
-        snapshot => snapshot?,
-    };
-    // Another node may have done the flush, into a folder of which this one has a stale copy.
-    if !snapshot.has_later_changes()
-        && !history
-            .reaches(database, host.identity(database), flushed?)
-            .await?
-    {
-        let why = "the archive that this node sees lacks the last uploads, so nothing was changed. \
-                   Is the folder the same on every node?";
-        return Err(ApiError::Archive(why.to_owned()));
-    }
-    let mut archived = Archived::new(snapshot);
-    let source = (history, database, host.identity(database));
-    (archived.find_start_of_long_change(&user, at, source)).await?;
-    let mut then = Reader::Then(&mut archived, &user);
-    let (account, was) = match then.ask(Query::FirstIncarnation).await {
-        Ok(Answer::Account(account, was)) => (account, was),
-        Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
-            return Err(ApiError::BadRequest(format!(
-                "{user} did not exist at {at}"
-            )));
-        }
-        Err(error) => return Err(error),
-    };
-    // An account that has moved is not in its database's timeline.
-    let Answer::Account(_, incarnation) = then.ask(Query::Account).await? else {
-        return Err(reader::unexpected());
-    };
-    let timeline = incarnation.timeline();
-    let old = then.inventory().await?;
-    let locked = Account {
-        password_hash: EXTERNAL.into(),
-        ..account
-    };
-    let revive = || {
-        admin.change(
-            &user,
-            Change::ReviveAccount {
-                was,
-                locked: locked.clone(),
-            },
-        )
-    };
-    let Answer::Revival(revival) = revive().await? else {
-        return Err(reader::unexpected());
-    };
-    if matches!(revival, Revival::Made | Revival::MadeLocked)
-        && let Answer::Namespace(namespace) = then.ask(Query::Namespace).await?
-    {
-        admin.change(&user, Change::SetNamespace(namespace)).await?;
-    }
-    // Whose the account is counts only if it was asked after the account was pinned down.
-    let service = Fenced::new(&admin.service, &user).await?;
-    if !is_same_owner && revive().await? == Answer::Revival(Revival::Taken) {
-        return Err(ApiError::BadRequest(format!(
-            "{user} has been deleted and added again since {at}, and may be another person's now. \
-             Nothing was changed. If it is the same person's, add --same-owner"
-        )));
-    }
-    service.begin(&user).await?;
-    done.account_created = matches!(revival, Revival::Made | Revival::MadeLocked);
-    if let Answer::Profile(profile) = then.ask(Query::Profile(None)).await? {
-        done.name = profile.naming.name.filter(|_| done.account_created);
-    }
-    done.is_locked = revival == Revival::MadeLocked;
-    let is_made_anew = revival != Revival::NeverDeleted;
-    let mut now = Reader::Now(host, &user);
-    let present = now.inventory().await?;
+    let (host, user, mut done) = (admin.host(), &order.user, UserRestored::default());
+    let (source, mut archived) = source::find(host, &order.name, user, order.at).await?;
+    let (mut then, mut now) = (
+        Reader::Then(&mut archived, &source),
+        Reader::Now(host, user),
+    );
+    let timeline = then.timeline().await?;
+    let (service, revival) =
+        revival::prepare(&admin, &order, (&mut then, &source), &mut done).await?;
+    service.begin(user).await?;
+    let (old, present) = inventories(&mut then, &mut now).await?;
 
+    let is_made_anew = revival != Revival::NeverDeleted;
     let is_same_timeline = timeline == service.timeline();
     let stand_ins = now.stand_ins(timeline).await?;
     let as_it_is_now = |folder: &Folder| {
@@ -194,17 +152,17 @@ async fn restore(
             Some(renamed) => &renamed.name,
             None => {
                 let uses = uses_of(folder, &old, &present, is_made_anew);
-                let is_new_account = done.account_created;
-                let is_new = create_folder(&service, &user, folder, uses, &old, is_new_account);
-                match is_new.await {
+                match create_folder(&service, user, folder, uses, &old).await {
                     // It must not keep other folders' mail from coming back.
                     Err(ApiError::Refused(why)) if messages.is_empty() && !why.is_temporary() => {
+                        (done.not_restored)
+                            .push(format!("the empty folder {:?}: {why}", folder.name));
                         (done.folders_left_out).push((folder.name.clone(), why.to_string()));
                     }
                     Ok(true) => {
                         let (gone, name) = ((timeline, folder.id), folder.name.clone());
                         done.folders_created.push(name.clone());
-                        (service.change(&user, Change::NoteStandIn { gone, name })).await?;
+                        (service.change(user, Change::NoteStandIn { gone, name })).await?;
                     }
                     existing => _ = existing?,
                 }
@@ -213,7 +171,7 @@ async fn restore(
         };
         for message in messages {
             if let Err(refusal) =
-                put_back(&service, &budget, (&user, name), &mut then, message).await?
+                put_back(&service, &budget, (user, name), &mut then, message).await?
             {
                 return Err(ApiError::Archive(format!(
                     "{refusal}. {} messages are back so far; run this again for the rest",
@@ -226,18 +184,88 @@ async fn restore(
     // Otherwise its own outbox has seen to them.
     if is_made_anew || !is_same_timeline {
         for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-            put_back(&service, &budget, (&user, INBOX), &mut then, &message).await??;
+            put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
             (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
             done.unsent_redirects += 1;
         }
     }
-    let present_scripts = now.scripts().await?;
-    for name in then
-        .scripts()
-        .await?
-        .into_iter()
-        .filter(|it| !present_scripts.contains(it))
-    {
+    if is_made_anew {
+        let renamed = old
+            .folders
+            .iter()
+            .filter(|it| as_it_is_now(it).is_some_and(|now| now.name != it.name));
+        let subscribed = present.names.iter().filter(|it| it.is_subscribed);
+        let mut settled = BTreeSet::from_iter(
+            renamed
+                .map(|it| &it.name)
+                .chain(subscribed.map(|it| &it.name)),
+        );
+        settled.extend(
+            done.folders_created
+                .iter()
+                .chain(done.folders_left_out.iter().map(|it| &it.0)),
+        );
+        for listed in old
+            .names
+            .iter()
+            .filter(|it| it.is_subscribed && !settled.contains(&it.name))
+        {
+            let name = listed.name.clone();
+            match service.change(user, Change::Subscribe { name }).await {
+                Err(why @ Refusal::OverLimit(_)) => {
+                    (done.not_restored)
+                        .push(format!("the subscription to {:?}: {why}", listed.name));
+                }
+                other => _ = other?,
+            }
+        }
+        if then.has_kept_uidls().await? {
+            let uidls = "the names that a former POP3 server gave to its messages. POP3 apps will fetch them again";
+            done.not_restored.push(uidls.to_owned());
+        }
+    }
+    restore_scripts(
+        (&service, user),
+        (&mut then, &mut now),
+        is_made_anew,
+        &mut done,
+    )
+    .await?;
+    // Last, since no quota had counted it. An account that has lived on still has it, or let it expire.
+    if is_made_anew || !is_same_timeline {
+        let has_lost_hold = hidden::is_held(&mut then).await? && !hidden::is_held(&mut now).await?;
+        let mut kept = 0;
+        for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+            if !gone.is_kept_by_hold() {
+                gone.put_back(&service, &budget, user, &mut then).await??;
+                (done.messages, done.bytes) = (done.messages + 1, done.bytes + gone.message.bytes);
+                done.unhidden += 1;
+            } else if hidden::is_held(&mut now).await? {
+                gone.keep_again(&service, &budget, user, &mut then)
+                    .await??;
+            } else {
+                kept += 1;
+            }
+        }
+        if has_lost_hold {
+            done.not_restored.push(format!(
+                "its legal hold, and the messages that it had kept, {kept} in all. To have them, run \
+                 `candor hold place`, and then this again"
+            ));
+        }
+    }
+    Ok(done)
+}
+
+async fn restore_scripts(
+    (service, user): (&Fenced, &Address),
+    (then, now): (&mut Reader<'_>, &mut Reader<'_>),
+    is_made_anew: bool,
+    done: &mut UserRestored,
+) -> Result<(), ApiError> {
+    let (mut names, present) = (then.scripts().await?.names, now.scripts().await?.names);
+    names.retain(|it| !present.contains(it));
+    for name in names {
         if !is_made_anew {
             done.scripts_left_out.push(name);
             continue;
@@ -248,37 +276,15 @@ async fn restore(
             name: name.clone(),
             source,
         };
-        match service.change(&user, Change::EditScripts(put)).await? {
+        match service.change(user, Change::EditScripts(put)).await? {
             Answer::Script(Ok(_)) => done.scripts_put_back.push(name),
-            _ => done.scripts_left_out.push(name),
-        }
-    }
-    // Last, since no quota had counted it. An account that has lived on still has it, or let it expire.
-    if is_made_anew || !is_same_timeline {
-        for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
-            if gone.is_kept_by_hold() {
-                if hidden::is_held(&mut now).await? {
-                    gone.keep_again(&service, &budget, &user, &mut then).await?;
-                }
-                continue;
+            _ => {
+                (done.not_restored).push(format!("the Sieve script {name:?}, for want of room"));
+                done.scripts_left_out.push(name);
             }
-            gone.put_back(&service, &budget, &user, &mut then).await?;
-            (done.messages, done.bytes) = (done.messages + 1, done.bytes + gone.message.bytes);
-            done.unhidden += 1;
         }
     }
-    Ok(done)
-}
-
-/// The present id of the folder into which each old one is restored, if that exists.
-fn homes<'i>(
-    old: &'i Inventory,
-    present: &'i Inventory,
-    as_it_is_now: impl Fn(&'i Folder) -> Option<&'i Folder>,
-) -> BTreeMap<u32, u32> {
-    let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
-    let home = |it: &'i Folder| Some((it.id.0, *ids.get(&as_it_is_now(it).unwrap_or(it).name)?));
-    old.folders.iter().filter_map(home).collect()
+    Ok(())
 }
 
 /// The outer error is for reading the message, and the inner one for saving it.
@@ -294,7 +300,7 @@ async fn put_back(
         incarnation: None,
         folder: folder.to_owned(),
         prefix: Bytes::new(),
-        flags: message.flags.clone(),
+        flags: then.flags(message).await?,
         date: message.date,
         watch: None,
     };
@@ -306,141 +312,6 @@ async fn put_back(
         offset += piece.len() as u64;
     }
     Ok(intake.finish().await.pop().transpose().map(drop))
-}
-
-/// Empty folders must not take an account's last places. A parent stays ahead of its child, which
-/// would make it without its use and subscription.
-fn those_with_mail_first<'i>(folders: &'i [Folder], gone: &[&Message]) -> Vec<&'i Folder> {
-    let with_mail = BTreeSet::from_iter(gone.iter().map(|it| it.folder.0));
-    let mut needed = BTreeSet::new();
-    for Folder { name, .. } in folders.iter().filter(|it| with_mail.contains(&it.id.0)) {
-        needed.extend(name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]));
-        needed.insert(name);
-    }
-    let mut folders = Vec::from_iter(folders);
-    folders.sort_by_key(|it| !needed.contains(it.name.as_str()));
-    folders
-}
-
-/// The same folder as it is now, whatever its name.
-fn find_again<'i>(
-    folder: &Folder,
-    old: &Inventory,
-    present: &'i Inventory,
-    is_same_timeline: bool,
-) -> Option<&'i Folder> {
-    // A forced activation may have given its id to another folder. Then only its mail can tell.
-    let has_kept_mail =
-        || (old.messages.values()).any(|it| it.folder == folder.id && is_in(present, it));
-    let found = present.folders.iter().find(|it| it.id == folder.id);
-    found.filter(|it| is_same_timeline || it.name == folder.name || has_kept_mail())
-}
-
-fn outline(message: &Message) -> (InternalDate, u64) {
-    (message.date, message.bytes)
-}
-
-/// A forced activation may have given a UID to another message.
-fn is_in(other: &Inventory, message: &Message) -> bool {
-    let same_place = other.messages.get(&(message.folder.0, message.uid));
-    same_place.is_some_and(|found| outline(found) == outline(message))
-}
-
-/// By folder, then by UID. `homes` has the present id of the folder into which each old one is restored.
-async fn find_gone<'i>(
-    (then, old): (&mut Reader<'_>, &'i Inventory),
-    (now, present): (&mut Reader<'_>, &Inventory),
-    homes: &BTreeMap<u32, u32>,
-) -> Result<Vec<&'i Message>, ApiError> {
-    let mut new = BTreeMap::<_, Vec<_>>::new();
-    for message in present.messages.values().filter(|it| !is_in(old, it)) {
-        new.entry(outline(message)).or_default().push(message);
-    }
-    // How many new messages have each date and content, by folder.
-    let (mut twins, mut away) = (BTreeMap::<_, BTreeMap<u32, u32>>::new(), Vec::new());
-    for message in old.messages.values().filter(|it| !is_in(present, it)) {
-        let Some(unread) = new.get_mut(&outline(message)) else {
-            away.push((message, None));
-            continue;
-        };
-        for alike in std::mem::take(unread) {
-            let key = (alike.date, now.digest(alike).await?);
-            *twins
-                .entry(key)
-                .or_default()
-                .entry(alike.folder.0)
-                .or_default() += 1;
-        }
-        // Its own folder goes first: an earlier run may have put back one of two copies.
-        let (key, home) = (
-            (message.date, then.digest(message).await?),
-            homes.get(&message.folder.0),
-        );
-        if !claim(
-            twins
-                .get_mut(&key)
-                .zip(home)
-                .and_then(|(it, home)| it.get_mut(home)),
-        ) {
-            away.push((message, Some(key)));
-        }
-    }
-    away.retain(|(_, key)| {
-        let anywhere = key.and_then(|it| twins.get_mut(&it));
-        !claim(anywhere.and_then(|it| it.values_mut().find(|count| **count > 0)))
-    });
-    Ok(away.into_iter().map(|it| it.0).collect())
-}
-
-/// Takes one, if any is left.
-fn claim(count: Option<&mut u32>) -> bool {
-    count.filter(|it| **it > 0).map(|it| *it -= 1).is_some()
-}
-
-/// Without those for which the user has since chosen another folder.
-fn uses_of(folder: &Folder, old: &Inventory, present: &Inventory, is_made_anew: bool) -> Uses {
-    let uses_then = |name: &str| {
-        let listed = old.names.iter().find(|it| it.name == name);
-        listed.map(|it| it.uses).unwrap_or_default()
-    };
-    let mut uses = uses_then(&folder.name);
-    for other in (present.names.iter()).filter(|it| !is_made_anew && it.uses != Uses::NONE) {
-        let now = present.folders.iter().find(|it| it.name == other.name);
-        let then = now.and_then(|now| old.folders.iter().find(|it| it.id == now.id));
-        let mut had = uses_then(then.map_or(&other.name, |it| &it.name));
-        // What its old name has brought it meanwhile was nobody's choice.
-        if then.is_some_and(|it| it.name == other.name) {
-            had = had.with(Uses::usual_for(&other.name));
-        }
-        uses = uses.without(other.uses.without(had));
-    }
-    uses
-}
-
-/// Returns false if there is one of that name.
-async fn create_folder(
-    service: &Fenced,
-    user: &Address,
-    folder: &Folder,
-    uses: Uses,
-    old: &Inventory,
-    is_new_account: bool,
-) -> Result<bool, ApiError> {
-    let name = || folder.name.clone();
-    let listed = old.names.iter().find(|it| it.name == folder.name);
-    let is_new = match service
-        .change(user, Change::CreateFolder { name: name(), uses })
-        .await
-    {
-        Err(Refusal::FolderExists) => false,
-        created => created.map(|_| true)?,
-    };
-    if (is_new || is_new_account) && listed.is_some_and(|it| it.is_subscribed) {
-        service
-            .change(user, Change::Subscribe { name: name() })
-            .await?;
-    }
-    Ok(is_new)
 }
 
 pub fn parse_time(text: &str) -> Result<UnixMs, String> {

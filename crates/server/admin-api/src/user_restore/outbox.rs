@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use candor_mail::{Answer, Flags, FolderId, Query, QueuedRedirect, Uid};
 
-use super::outline;
+use super::comparing::outline;
 use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
 use crate::ApiError;
 
@@ -24,7 +24,7 @@ pub(super) async fn find_gone(
             uid: Uid(0),
             unfiled: Some(Unfiled::Outbox(queued.redirect.id)),
             precedes_long_change: false,
-            flags: Flags::default(),
+            flags: Some(Flags::default().into()),
             date: queued.date,
             bytes: queued.bytes,
         };

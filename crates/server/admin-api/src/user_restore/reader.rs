@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::body::Bytes;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
-use candor_mail::{HiddenId, SendingId, Uid, UidSet};
+use candor_mail::{HiddenId, Scripts, SendingId, Uid, UidSet};
 use candor_mail::{MAX_DESCRIBED, ModSeq, Operation, PIECE_BYTES, Query, Request};
 use candor_store::Epoch;
 
@@ -31,7 +31,8 @@ pub(crate) struct Message {
     pub unfiled: Option<Unfiled>,
     /// It is read from before the long change that was under way.
     pub precedes_long_change: bool,
-    pub flags: Flags,
+    /// Keywords can take kilobytes, so those of a message in a folder are left to [`Reader::flags`].
+    pub flags: Option<Box<Flags>>,
     pub date: InternalDate,
     pub bytes: u64,
 }
@@ -43,10 +44,16 @@ pub(crate) enum Unfiled {
 }
 
 pub(crate) struct Inventory {
+    /// With the subscriptions that have no folder.
     pub names: Vec<ListedName>,
     pub folders: Vec<Folder>,
     pub messages: Messages,
+    /// Left out of `messages`, since the other side has the same there.
+    pub shared: Places,
 }
+
+/// UIDs by folder.
+pub(crate) type Places = BTreeMap<u32, UidSet>;
 
 /// By folder and UID.
 type Messages = BTreeMap<(u32, Uid), Message>;
@@ -55,8 +62,24 @@ pub(crate) fn unexpected() -> ApiError {
     ApiError::Archive("a database gave an answer that makes no sense".to_owned())
 }
 
+fn listing(folder: FolderId, uids: UidSet) -> Query {
+    Query::Messages {
+        folder,
+        uids,
+        changed_since: ModSeq(0),
+        with_structure: false,
+        content_bytes: 0,
+    }
+}
+
 impl Reader<'_> {
     pub async fn ask(&mut self, query: Query) -> Result<Answer, ApiError> {
+        // A folder that a migration had closed will never open there.
+        let query = if self.is_frozen() {
+            query.for_salvage()
+        } else {
+            query
+        };
         let request = |address: &Address| Request {
             account: address.clone(),
             incarnation: None,
@@ -78,39 +101,51 @@ impl Reader<'_> {
         }
     }
 
-    pub async fn inventory(&mut self) -> Result<Inventory, ApiError> {
-        let mut inventory = self.list_all().await?;
+    fn is_frozen(&self) -> bool {
+        matches!(self, Self::Then(..) | Self::SetAside(..))
+    }
+
+    pub async fn inventory(&mut self, shared: Places) -> Result<Inventory, ApiError> {
+        let mut inventory = self.list_all(shared.clone()).await?;
         if let Self::Then(then, address) = self
             && let Some((change, before)) = &mut then.amid
         {
-            inventory.undo(change, Reader::Then(before, address).list_all().await?);
+            inventory.undo(
+                change,
+                Reader::Then(before, address).list_all(shared).await?,
+            );
         }
         Ok(inventory)
     }
 
     /// A message that is moved meanwhile is in neither folder's list. So each further round lists the
     /// UIDs that have been given out since, until one finds them all.
-    async fn list_all(&mut self) -> Result<Inventory, ApiError> {
+    async fn list_all(&mut self, shared: Places) -> Result<Inventory, ApiError> {
         let (mut messages, mut listed_until) = (BTreeMap::new(), BTreeMap::new());
         for _ in 0..MAX_LISTING_ROUNDS {
             let (names, folders) = self.folders().await?;
-            let mut has_all = !listed_until.is_empty() && folders.len() == names.len();
+            let named = names.iter().filter(|it| it.is_folder).count();
+            let mut has_all = !listed_until.is_empty() && folders.len() == named;
             let mut new = BTreeMap::new();
             for folder in &folders {
                 let from = (listed_until.insert(folder.id.0, folder.uid_next)).unwrap_or(Uid(1));
                 let (mut uids, before) = (UidSet::new(), new.len());
                 uids.insert_range(from.0..folder.uid_next.0);
+                if let Some(shared) = shared.get(&folder.id.0) {
+                    uids -= shared;
+                }
                 let given_out = uids.len();
                 self.list(folder.id, uids, &mut new).await?;
                 has_all &= (new.len() - before) as u64 == given_out;
             }
             has_all &= self.forget_moved(&mut messages, &new, &folders).await?;
             messages.append(&mut new);
-            if has_all || matches!(self, Self::Then(..) | Self::SetAside(..)) {
+            if has_all || self.is_frozen() {
                 return Ok(Inventory {
                     names,
                     folders,
                     messages,
+                    shared,
                 });
             }
         }
@@ -118,20 +153,27 @@ impl Reader<'_> {
         Err(ApiError::Archive(why.to_owned()))
     }
 
-    async fn folders(&mut self) -> Result<(Vec<ListedName>, Vec<Folder>), ApiError> {
+    pub async fn folders(&mut self) -> Result<(Vec<ListedName>, Vec<Folder>), ApiError> {
         let query = Query::Names {
             with_subscriptions: true,
             even_if_many: true,
         };
-        let Answer::Names(mut names) = self.ask(query).await? else {
+        let Answer::Names(names) = self.ask(query).await? else {
             return Err(unexpected());
         };
-        names.retain(|listed| listed.is_folder);
+        let named = Vec::from_iter(names.iter().filter(|listed| listed.is_folder));
         let mut folders = Vec::new();
-        for some in names.chunks(MAX_DESCRIBED) {
+        for some in named.chunks(MAX_DESCRIBED) {
             let names = some.iter().map(|listed| listed.name.clone()).collect();
-            match self.ask(Query::Folders { names }).await? {
+            let query = match self.is_frozen() {
+                true => Query::Origins { names },
+                false => Query::Folders { names },
+            };
+            match self.ask(query).await? {
                 Answer::Folders(described) => folders.extend(described),
+                Answer::Origins(described) => {
+                    folders.extend(described.into_iter().map(|it| it.folder))
+                }
                 _ => return Err(unexpected()),
             }
         }
@@ -171,31 +213,71 @@ impl Reader<'_> {
         all: &mut Messages,
     ) -> Result<(), ApiError> {
         while !uids.is_empty() {
-            let query = Query::Messages {
-                folder,
-                uids: uids.clone(),
-                changed_since: ModSeq(0),
-                with_structure: false,
-                content_bytes: 0,
-            };
-            let Answer::Messages { messages, next } = self.ask(query).await? else {
-                return Err(unexpected());
-            };
-            for found in messages {
-                let message = Message {
-                    folder,
-                    uid: found.uid,
-                    unfiled: None,
-                    precedes_long_change: false,
-                    flags: found.flags,
-                    date: found.date,
-                    bytes: found.bytes,
-                };
-                all.insert((folder.0, found.uid), message);
-            }
-            uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
+            let some = self.list_some(folder, &mut uids).await?;
+            all.extend(some.into_iter().map(|it| ((folder.0, it.uid), it)));
         }
         Ok(())
+    }
+
+    /// The first few of `uids` that exist. It takes those that it has looked at out of the set.
+    pub async fn list_some(
+        &mut self,
+        folder: FolderId,
+        uids: &mut UidSet,
+    ) -> Result<Vec<Message>, ApiError> {
+        let Answer::Messages { messages, next } = self.ask(listing(folder, uids.clone())).await?
+        else {
+            return Err(unexpected());
+        };
+        uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
+        let outline = |found: candor_mail::Message| Message {
+            folder,
+            uid: found.uid,
+            unfiled: None,
+            precedes_long_change: false,
+            flags: None,
+            date: found.date,
+            bytes: found.bytes,
+        };
+        Ok(messages.into_iter().map(outline).collect())
+    }
+
+    pub async fn flags(&mut self, message: &Message) -> Result<Flags, ApiError> {
+        if let Some(flags) = &message.flags {
+            return Ok(Flags::clone(flags));
+        }
+        let query = listing(message.folder, UidSet::from_iter([message.uid.0]));
+        match self.ask_about(message, query).await? {
+            Answer::Messages { mut messages, .. } => {
+                Ok(messages.pop().ok_or_else(unexpected)?.flags)
+            }
+            _ => Err(unexpected()),
+        }
+    }
+
+    async fn ask_about(&mut self, message: &Message, query: Query) -> Result<Answer, ApiError> {
+        match self {
+            Self::Then(
+                Archived {
+                    amid: Some((_, before)),
+                    ..
+                },
+                address,
+            ) if message.precedes_long_change => Reader::Then(before, address).ask(query).await,
+            _ => self.ask(query).await,
+        }
+    }
+
+    /// An account that has moved is not in its database's timeline.
+    pub async fn timeline(&mut self) -> Result<Epoch, ApiError> {
+        match self.ask(Query::Account).await? {
+            Answer::Account(_, incarnation) => Ok(incarnation.timeline()),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn has_kept_uidls(&mut self) -> Result<bool, ApiError> {
+        Ok(self.ask(Query::Uidls { part: 0 }).await? != Answer::Uidls(Bytes::new()))
     }
 
     /// The id of the folder that an earlier restore has made for each of that timeline's.
@@ -209,9 +291,9 @@ impl Reader<'_> {
         }
     }
 
-    pub async fn scripts(&mut self) -> Result<Vec<String>, ApiError> {
+    pub async fn scripts(&mut self) -> Result<Scripts, ApiError> {
         match self.ask(Query::Scripts).await? {
-            Answer::Scripts(scripts) => Ok(scripts.names),
+            Answer::Scripts(scripts) => Ok(scripts),
             _ => Err(unexpected()),
         }
     }
@@ -235,17 +317,7 @@ impl Reader<'_> {
                 length: PIECE_BYTES as u64,
             },
         };
-        let answer = match self {
-            Self::Then(
-                Archived {
-                    amid: Some((_, before)),
-                    ..
-                },
-                address,
-            ) if message.precedes_long_change => Reader::Then(before, address).ask(query).await?,
-            _ => self.ask(query).await?,
-        };
-        let Answer::Content(packed) = answer else {
+        let Answer::Content(packed) = self.ask_about(message, query).await? else {
             return Err(unexpected());
         };
         let piece = packed.unpack_from(offset).ok();

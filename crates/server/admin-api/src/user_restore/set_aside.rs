@@ -1,9 +1,10 @@
 //! `/v1/databases/<id>/set-aside`: puts back the mail that only a set-aside copy has.
 //!
-//! It only adds messages, and the folders that they need. Like a restore from the archive it doubles
+//! It only adds messages, their folders, and scripts. Like a restore from the archive it doubles
 //! none, so it can be run again.
 
-use std::collections::BTreeMap;
+mod parting;
+mod settings;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -11,18 +12,19 @@ use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{
-    Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Uid, Unanswered,
+    Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Unanswered,
 };
 use candor_protocol::intake::Budget;
 use candor_replica::NodeId;
+use candor_store::PageId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::comparing::{find_gone, inventories};
 use super::fenced::Fenced;
-use super::reader::{Inventory, Message, Reader, unexpected};
-use super::{ONE_AT_A_TIME, create_folder, find_again, find_gone, homes, is_in, put_back};
-use super::{hidden, outbox};
-use super::{those_with_mail_first, uses_of};
+use super::folders::{create_folder, find_again, homes, those_with_mail_first, uses_of};
+use super::reader::{Message, Reader, unexpected};
+use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
 
@@ -64,6 +66,9 @@ pub struct PutBackReport {
     pub accounts: Vec<AccountReport>,
     /// The `after` of the next request, unless this was the last.
     pub next: Option<Address>,
+    /// Why the copy cannot be read to its end. What comes before that is put back.
+    #[serde(default)]
+    pub damage: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +81,35 @@ pub struct AccountReport {
     pub failed: u64,
     /// The first, if there were several.
     pub problem: Option<String>,
+    /// The names under which Sieve scripts are back. None is made active.
+    #[serde(default)]
+    pub scripts: Vec<String>,
+    /// The settings that are not as in the copy. They are left as they are.
+    #[serde(default)]
+    pub differences: Vec<String>,
+}
+
+impl AccountReport {
+    /// A message that cannot be read must not hold back the others.
+    async fn count(
+        &mut self,
+        order: &PutBack,
+        message: &Message,
+        put_back: impl Future<Output = Result<Result<(), Refusal>, ApiError>>,
+    ) -> Result<(), Refusal> {
+        if !order.dry_run {
+            match put_back.await {
+                Ok(saved) => saved?,
+                Err(error) => {
+                    self.failed += 1;
+                    self.problem.get_or_insert(error.to_string());
+                    return Ok(());
+                }
+            }
+        }
+        (self.messages, self.bytes) = (self.messages + 1, self.bytes + message.bytes);
+        Ok(())
+    }
 }
 
 pub(crate) async fn list(
@@ -134,15 +168,25 @@ pub(crate) async fn run(
             deleted: 0,
             failed: 0,
             problem: None,
+            scripts: Vec::new(),
+            differences: Vec::new(),
         };
         if let Err(error) = put_back_account(&admin, &mut copy, &order, &mut report).await {
             report.problem = Some(error.to_string());
         }
-        if report.messages + report.deleted > 0 || report.problem.is_some() {
+        let has_lines = !(report.scripts.is_empty() && report.differences.is_empty());
+        if has_lines || report.messages + report.deleted > 0 || report.problem.is_some() {
             accounts.push(report);
         }
     }
-    Ok(Json(PutBackReport { accounts, next }))
+    let (SetAsideCopy { node, path }, host) = (&order.copy, admin.host());
+    // A read of no page checks the log.
+    let damage = host.read_set_aside(*node, database, path, &[]).await.err();
+    Ok(Json(PutBackReport {
+        accounts,
+        next,
+        damage,
+    }))
 }
 
 async fn put_back_account(
@@ -158,31 +202,24 @@ async fn put_back_account(
     );
     let was = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(_, was)) => was,
-        // Another copy may have it.
-        Err(ApiError::Refused(Refusal::NoSuchAccount)) => return Ok(()),
+        Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
+            report
+                .differences
+                .extend(settings::alias_difference(admin, &mut then, user).await?);
+            // Another copy may have it. But an address that the database lacks too may be mistyped.
+            if order.user.is_some() {
+                now.ask(Query::Account).await?;
+            }
+            return Ok(());
+        }
         other => return Err(other.err().unwrap_or_else(unexpected)),
-    };
-    let old = then.inventory().await?;
-    let was_held = hidden::is_held(&mut then).await?;
-    if old.messages.is_empty()
-        && !was_held
-        && outbox::list(&mut then).await?.is_empty()
-        && hidden::list(&mut then).await?.is_empty()
-    {
-        return Ok(());
-    }
-    let refuse = |why: &str| {
-        let count = old.messages.len();
-        Err(ApiError::BadRequest(format!(
-            "its messages, {count} in all, were left out: {why}"
-        )))
     };
     // Whose the account is counts only if it was asked after the account was pinned down.
     let service = match Fenced::new(&admin.service, user).await {
         Err(Refusal::NoSuchAccount | Refusal::AccountsInDoubt) => {
-            return refuse(
-                "there is no such account now. If there should be, add it, and give --same-owner",
-            );
+            let why =
+                "there is no such account now. If there should be, add it, and give --same-owner";
+            return leave_out(&mut then, why, report).await;
         }
         service => service?,
     };
@@ -191,21 +228,22 @@ async fn put_back_account(
     };
     let is_made_anew = (was.inbox(), was.timeline()) != (is.inbox(), is.timeline());
     if is_made_anew && !order.same_owner {
-        return refuse(
-            "the account was added since, and may be another person's. If not, give --same-owner",
-        );
+        let why =
+            "the account was added since, and may be another person's. If not, give --same-owner";
+        return leave_out(&mut then, why, report).await;
     }
     if !order.dry_run {
         service.begin(user).await?;
     }
-    let present = now.inventory().await?;
+    let (old, present) = inventories(&mut then, &mut now).await?;
     // The two histories may have given one id to different folders.
     let as_it_is_now = |it| find_again(it, &old, &present, false).filter(|_| !is_made_anew);
     let homes = homes(&old, &present, as_it_is_now);
     let mut gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
     if !order.with_deleted && !is_made_anew {
-        let shared = last_shared_uids(&old, &present);
-        let was_shared = |it: &mut &Message| shared.get(&it.folder.0) > Some(&it.uid);
+        let parted =
+            parting::first_own_uids((&mut then, &old), (&mut now, &present), &gone).await?;
+        let was_shared = |it: &mut &Message| parted.get(&it.folder.0) > Some(&it.uid);
         report.deleted = gone.extract_if(.., was_shared).count() as u64;
     }
     let budget = Budget::default();
@@ -213,74 +251,67 @@ async fn put_back_account(
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
         if !messages.is_empty() && !order.dry_run && as_it_is_now(folder).is_none() {
             let uses = uses_of(folder, &old, &present, is_made_anew);
-            create_folder(&service, user, folder, uses, &old, false).await?;
+            create_folder(&service, user, folder, uses, &old).await?;
         }
         let place = (user, as_it_is_now(folder).unwrap_or(folder).name.as_str());
         for message in messages {
-            // A message that cannot be read must not hold back the others.
-            if !order.dry_run {
-                match put_back(&service, &budget, place, &mut then, message).await {
-                    Ok(saved) => saved?,
-                    Err(error) => {
-                        report.failed += 1;
-                        report.problem.get_or_insert(error.to_string());
-                        continue;
-                    }
-                }
-            }
-            (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
+            let saving = put_back(&service, &budget, place, &mut then, message);
+            report.count(order, message, saving).await?;
         }
     }
     for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-        if !order.dry_run {
-            put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
-        }
-        (report.messages, report.bytes) = (report.messages + 1, report.bytes + message.bytes);
+        let saving = put_back(&service, &budget, (user, INBOX), &mut then, &message);
+        report.count(order, &message, saving).await?;
     }
     for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
         if gone.is_kept_by_hold() {
             if hidden::is_held(&mut now).await? {
-                if !order.dry_run {
-                    gone.keep_again(&service, &budget, user, &mut then).await?;
-                }
-                (report.messages, report.bytes) =
-                    (report.messages + 1, report.bytes + gone.message.bytes);
+                let saving = gone.keep_again(&service, &budget, user, &mut then);
+                report.count(order, &gone.message, saving).await?;
             }
-            continue;
-        }
-        // It was deleted at the source, and the database may have let it expire.
-        if !order.with_deleted && !is_made_anew {
+        } else if order.with_deleted || is_made_anew {
+            let saving = gone.put_back(&service, &budget, user, &mut then);
+            report.count(order, &gone.message, saving).await?;
+        } else {
+            // It was deleted at the source, and the database may have let it expire.
             report.deleted += 1;
-            continue;
         }
-        if !order.dry_run {
-            gone.put_back(&service, &budget, user, &mut then).await?;
-        }
-        (report.messages, report.bytes) = (report.messages + 1, report.bytes + gone.message.bytes);
     }
-    if was_held && !hidden::is_held(&mut now).await? {
+    if hidden::is_held(&mut then).await? && !hidden::is_held(&mut now).await? {
         let advice = "it was under a legal hold in that copy. Unless that was released, run `candor hold place`, and then this again";
         report.problem.get_or_insert(advice.into());
     }
-    Ok(())
+    // The operator has chosen the settings of an account that was added since.
+    if !is_made_anew {
+        report.differences = settings::differences(admin, (&mut then, &mut now), user).await?;
+    }
+    let service = Some(&service).filter(|_| !order.dry_run);
+    settings::put_back_scripts(service, (&mut then, &mut now), report).await
 }
 
-/// For each folder, the highest UID that was given out before the histories parted, as far as their
-/// messages show. UIDs rise, so the database once had all below it, and what it lacks was deleted.
-fn last_shared_uids(old: &Inventory, present: &Inventory) -> BTreeMap<u32, Uid> {
-    let (mut shared, mut parted) = (BTreeMap::new(), None);
-    for (place @ &(folder, uid), message) in &old.messages {
-        if parted == Some(folder) {
-            continue;
-        }
-        if is_in(present, message) {
-            shared.insert(folder, uid);
-        } else if present.messages.contains_key(place) {
-            // After two messages with one UID, any that look alike do so by chance.
-            parted = Some(folder);
-        }
+/// An account that has nothing to put back is only a difference.
+async fn leave_out(
+    then: &mut Reader<'_>,
+    why: &str,
+    report: &mut AccountReport,
+) -> Result<(), ApiError> {
+    let count: u64 = (then.folders().await?.1.iter())
+        .map(|it| u64::from(it.messages))
+        .sum();
+    if count == 0
+        && !hidden::is_held(then).await?
+        && outbox::list(then).await?.is_empty()
+        && hidden::list(then).await?.is_empty()
+        && then.scripts().await?.names.is_empty()
+    {
+        report
+            .differences
+            .push("it is an account without mail".to_owned());
+        return Ok(());
     }
-    shared
+    Err(ApiError::BadRequest(format!(
+        "its messages, {count} in all, and any scripts were left out: {why}"
+    )))
 }
 
 /// Reads a set-aside copy, on whichever node it lies.
@@ -294,7 +325,7 @@ pub(crate) struct OpenCopy {
 impl OpenCopy {
     async fn new(host: &Host, database: DatabaseId, copy: &SetAsideCopy) -> Result<Self, ApiError> {
         let read = host
-            .read_set_aside(copy.node, database, &copy.path, &[])
+            .read_set_aside(copy.node, database, &copy.path, &[PageId(0)])
             .await;
         let (timeline, _) = read.map_err(ApiError::Archive)?;
         Ok(Self {

@@ -1,6 +1,9 @@
-use candor_mail::{Flags, FolderId, INBOX, ListedName, LocalMail, ModSeq, NewMessage, Operation};
-use candor_mail::{Request, Uid, UidSet, UidValidity};
+use std::collections::BTreeMap;
 
+use candor_mail::{Account, InternalDate, Query, Request, Uid, UidSet, UidValidity, Uses};
+use candor_mail::{Flags, FolderId, INBOX, ListedName, LocalMail, ModSeq, NewMessage, Operation};
+
+use super::reader::{Inventory, Places};
 use super::*;
 
 /// One folder, with one message of that size.
@@ -27,7 +30,7 @@ fn inventory(name: &str, bytes: u64) -> Inventory {
         precedes_long_change: false,
         folder: id,
         uid,
-        flags: Flags::default(),
+        flags: None,
         date,
         bytes,
     };
@@ -35,6 +38,7 @@ fn inventory(name: &str, bytes: u64) -> Inventory {
         names: Vec::new(),
         folders: vec![folder],
         messages: [((id.0, uid), message)].into(),
+        shared: Places::new(),
     }
 }
 
@@ -201,7 +205,10 @@ async fn a_message_that_is_moved_while_the_account_is_listed_is_found() {
         }
         mailbox.query(query)
     };
-    let found = Reader::Local(&mut answer).inventory().await.unwrap();
+    let found = Reader::Local(&mut answer)
+        .inventory(Places::new())
+        .await
+        .unwrap();
     assert!(found.messages.keys().eq([&(mailbox.id("A").0, Uid(1))]));
 }
 
@@ -216,7 +223,10 @@ async fn a_message_that_is_moved_after_its_folder_was_listed_counts_once() {
         }
         answer
     };
-    let found = Reader::Local(&mut answer).inventory().await.unwrap();
+    let found = Reader::Local(&mut answer)
+        .inventory(Places::new())
+        .await
+        .unwrap();
     assert!(found.messages.keys().eq([&(mailbox.id("A").0, Uid(1))]));
 }
 
@@ -233,8 +243,8 @@ async fn of_two_copies_that_one_is_gone_which_an_earlier_run_did_not_put_back() 
         let (mut ask_then, mut ask_now) = (|it| then.query(it), |it| now.query(it));
         let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
         let (mut old, present) = (
-            past.inventory().await.unwrap(),
-            live.inventory().await.unwrap(),
+            past.inventory(Places::new()).await.unwrap(),
+            live.inventory(Places::new()).await.unwrap(),
         );
         old.messages.retain(|_, it| it.folder != then.id(INBOX));
         let homes = BTreeMap::from_iter(old.folders.iter().map(|it| (it.id.0, it.id.0)));

@@ -69,6 +69,7 @@ impl SetAside {
     }
 
     /// Returns the entry's timeline, and its pages as they were at the end of its log.
+    /// Asked for no page, it fails if that log has a hole.
     pub fn read_pages(
         &self,
         config: Config,
@@ -87,12 +88,18 @@ impl SetAside {
             None => (SetAsideSnapshot::open(config).finish(&disk))
                 .map_err(|error| format!("{path} cannot be opened: {error}"))?,
         };
+        let hole = snapshot.hole().filter(|_| pages.is_empty());
         let (timeline, read) = (snapshot.timeline(), snapshot.read(pages).finish(&disk));
         // A log that gave read errors may have been cut short, and with it the mail.
         if disk.has_failed.into_inner() {
             return Err(format!("{path} gives read errors"));
         }
         *last = Some((path.to_owned(), Instant::now(), snapshot));
+        if let Some(at) = hole {
+            return Err(format!(
+                "the log of {path} is damaged at {at}, so what was saved later cannot be read"
+            ));
+        }
         Ok((
             timeline,
             read.map_err(|page| format!("{path} lacks page {page}"))?,

@@ -1,0 +1,125 @@
+//! Which of an account's old messages it has no longer.
+//!
+//! A message is still there if it has its old UID, or if some message that is new since then has
+//! its date and bytes. So one that was moved is not doubled, and a second run goes on where the
+//! first stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_mail::{FolderId, InternalDate, UidSet};
+
+use super::reader::{Inventory, Message, Places, Reader};
+use super::{hidden, outbox};
+use crate::ApiError;
+
+/// The account as it was, and as it is. Most messages have stayed in their places. Those are only
+/// noted as [`Inventory::shared`], unless one looks like a message that may have to be put back.
+pub(super) async fn inventories(
+    then: &mut Reader<'_>,
+    now: &mut Reader<'_>,
+) -> Result<(Inventory, Inventory), ApiError> {
+    let mut shared = shared_places(then, now).await?;
+    let mut old = then.inventory(shared.clone()).await?;
+    let mut doubted = BTreeSet::from_iter(old.messages.values().map(outline));
+    // A list that cannot be read is reported when its turn comes, after the folders' mail is back.
+    doubted.extend((hidden::list(then).await.iter().flatten()).map(|it| outline(&it.message)));
+    doubted.extend((outbox::list(then).await.iter().flatten()).map(|it| (it.date, it.bytes)));
+    for (&folder, uids) in shared.iter_mut().filter(|_| !doubted.is_empty()) {
+        let mut unread = uids.clone();
+        while !unread.is_empty() {
+            for message in then.list_some(FolderId(folder), &mut unread).await? {
+                if doubted.contains(&outline(&message)) {
+                    uids.remove(message.uid.0);
+                }
+            }
+        }
+    }
+    if shared != old.shared {
+        drop(old);
+        old = then.inventory(shared.clone()).await?;
+    }
+    Ok((old, now.inventory(shared).await?))
+}
+
+async fn shared_places(then: &mut Reader<'_>, now: &mut Reader<'_>) -> Result<Places, ApiError> {
+    let present = BTreeSet::from_iter(now.folders().await?.1.iter().map(|it| it.id.0));
+    let mut shared = Places::new();
+    for folder in then.folders().await?.1 {
+        let mut unread = UidSet::new();
+        unread.insert_range(1..folder.uid_next.0);
+        while present.contains(&folder.id.0) && !unread.is_empty() {
+            let old = then.list_some(folder.id, &mut unread).await?;
+            let old = BTreeMap::from_iter(old.iter().map(|it| (it.uid.0, outline(it))));
+            let mut asked = UidSet::from_iter(old.keys().copied());
+            while !asked.is_empty() {
+                let found = now.list_some(folder.id, &mut asked).await?;
+                let same = found
+                    .iter()
+                    .filter(|it| old.get(&it.uid.0) == Some(&outline(it)));
+                (shared.entry(folder.id.0).or_default()).extend(same.map(|it| it.uid.0));
+            }
+        }
+    }
+    Ok(shared)
+}
+
+pub(super) fn outline(message: &Message) -> (InternalDate, u64) {
+    (message.date, message.bytes)
+}
+
+/// A forced activation may have given a UID to another message.
+pub(super) fn is_in(other: &Inventory, message: &Message) -> bool {
+    let same_place = other.messages.get(&(message.folder.0, message.uid));
+    same_place.is_some_and(|found| outline(found) == outline(message))
+}
+
+/// By folder, then by UID. `homes` has the present id of the folder into which each old one is restored.
+pub(super) async fn find_gone<'i>(
+    (then, old): (&mut Reader<'_>, &'i Inventory),
+    (now, present): (&mut Reader<'_>, &Inventory),
+    homes: &BTreeMap<u32, u32>,
+) -> Result<Vec<&'i Message>, ApiError> {
+    let mut new = BTreeMap::<_, Vec<_>>::new();
+    for message in present.messages.values().filter(|it| !is_in(old, it)) {
+        new.entry(outline(message)).or_default().push(message);
+    }
+    // How many new messages have each date and content, by folder.
+    let (mut twins, mut away) = (BTreeMap::<_, BTreeMap<u32, u32>>::new(), Vec::new());
+    for message in old.messages.values().filter(|it| !is_in(present, it)) {
+        let Some(unread) = new.get_mut(&outline(message)) else {
+            away.push((message, None));
+            continue;
+        };
+        for alike in std::mem::take(unread) {
+            let key = (alike.date, now.digest(alike).await?);
+            *twins
+                .entry(key)
+                .or_default()
+                .entry(alike.folder.0)
+                .or_default() += 1;
+        }
+        // Its own folder goes first: an earlier run may have put back one of two copies.
+        let (key, home) = (
+            (message.date, then.digest(message).await?),
+            homes.get(&message.folder.0),
+        );
+        if !claim(
+            twins
+                .get_mut(&key)
+                .zip(home)
+                .and_then(|(it, home)| it.get_mut(home)),
+        ) {
+            away.push((message, Some(key)));
+        }
+    }
+    away.retain(|(_, key)| {
+        let anywhere = key.and_then(|it| twins.get_mut(&it));
+        !claim(anywhere.and_then(|it| it.values_mut().find(|count| **count > 0)))
+    });
+    Ok(away.into_iter().map(|it| it.0).collect())
+}
+
+/// Takes one, if any is left.
+fn claim(count: Option<&mut u32>) -> bool {
+    count.filter(|it| **it > 0).map(|it| *it -= 1).is_some()
+}

@@ -1,0 +1,106 @@
+//! Finding an old folder in the present account, or making it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_mail::{Address, Change, Folder, Refusal, SEPARATOR, Uses};
+
+use super::comparing::is_in;
+use super::fenced::Fenced;
+use super::reader::{Inventory, Message};
+use crate::ApiError;
+
+/// The present id of the folder into which each old one is restored, if that exists.
+pub(super) fn homes<'i>(
+    old: &'i Inventory,
+    present: &'i Inventory,
+    as_it_is_now: impl Fn(&'i Folder) -> Option<&'i Folder>,
+) -> BTreeMap<u32, u32> {
+    let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
+    let home = |it: &'i Folder| Some((it.id.0, *ids.get(&as_it_is_now(it).unwrap_or(it).name)?));
+    old.folders.iter().filter_map(home).collect()
+}
+
+/// Empty folders must not take an account's last places. A parent stays ahead of its child, which
+/// would make it without its use and subscription.
+pub(super) fn those_with_mail_first<'i>(
+    folders: &'i [Folder],
+    gone: &[&Message],
+) -> Vec<&'i Folder> {
+    let with_mail = BTreeSet::from_iter(gone.iter().map(|it| it.folder.0));
+    let mut needed = BTreeSet::new();
+    for Folder { name, .. } in folders.iter().filter(|it| with_mail.contains(&it.id.0)) {
+        needed.extend(name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]));
+        needed.insert(name);
+    }
+    let mut folders = Vec::from_iter(folders);
+    folders.sort_by_key(|it| !needed.contains(it.name.as_str()));
+    folders
+}
+
+/// The same folder as it is now, whatever its name.
+pub(super) fn find_again<'i>(
+    folder: &Folder,
+    old: &Inventory,
+    present: &'i Inventory,
+    is_same_timeline: bool,
+) -> Option<&'i Folder> {
+    // A forced activation may have given its id to another folder. Then only its mail can tell.
+    let has_kept_mail = || {
+        old.shared
+            .get(&folder.id.0)
+            .is_some_and(|it| !it.is_empty())
+            || (old.messages.values()).any(|it| it.folder == folder.id && is_in(present, it))
+    };
+    let found = present.folders.iter().find(|it| it.id == folder.id);
+    found.filter(|it| is_same_timeline || it.name == folder.name || has_kept_mail())
+}
+
+/// Without those for which the user has since chosen another folder.
+pub(super) fn uses_of(
+    folder: &Folder,
+    old: &Inventory,
+    present: &Inventory,
+    is_made_anew: bool,
+) -> Uses {
+    let uses_then = |name: &str| {
+        let listed = old.names.iter().find(|it| it.name == name);
+        listed.map(|it| it.uses).unwrap_or_default()
+    };
+    let mut uses = uses_then(&folder.name);
+    for other in (present.names.iter()).filter(|it| !is_made_anew && it.uses != Uses::NONE) {
+        let now = present.folders.iter().find(|it| it.name == other.name);
+        let then = now.and_then(|now| old.folders.iter().find(|it| it.id == now.id));
+        let mut had = uses_then(then.map_or(&other.name, |it| &it.name));
+        // What its old name has brought it meanwhile was nobody's choice.
+        if then.is_some_and(|it| it.name == other.name) {
+            had = had.with(Uses::usual_for(&other.name));
+        }
+        uses = uses.without(other.uses.without(had));
+    }
+    uses
+}
+
+/// Returns false if there is one of that name.
+pub(super) async fn create_folder(
+    service: &Fenced,
+    user: &Address,
+    folder: &Folder,
+    uses: Uses,
+    old: &Inventory,
+) -> Result<bool, ApiError> {
+    let name = || folder.name.clone();
+    let listed = old.names.iter().find(|it| it.name == folder.name);
+    let is_new = match service
+        .change(user, Change::CreateFolder { name: name(), uses })
+        .await
+    {
+        Err(Refusal::FolderExists) => false,
+        created => created.map(|_| true)?,
+    };
+    if is_new && listed.is_some_and(|it| it.is_subscribed) {
+        service
+            .change(user, Change::Subscribe { name: name() })
+            .await?;
+    }
+    Ok(is_new)
+}
