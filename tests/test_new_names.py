@@ -31,7 +31,8 @@ class NewNames(NamesCase):
         self.lose_and_force(work)
         self.succeed("user rename", BOB, INFO)
         for name in (NEW, INFO):
-            self.assertIn("Put back 1 message", self.succeed("database put-back", 0, "--user", name))
+            said = self.succeed("database put-back", 0, "--user", name, "--accept-differences")
+            self.assertRegex(said, "its name\nPut back 1 message")
         self.assertEqual([mail.without_trace(it) for it in self.bodies(ANN) + self.bodies(INFO)], lost)
 
     def test_patterns_and_punctuation_make_no_alias(self):
