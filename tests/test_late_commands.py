@@ -1,6 +1,7 @@
 """A command destroys mail that its client was never told of only once that client has shown that it still waits."""
 
 import time
+import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -20,7 +21,8 @@ class UntoldMail(ClusterCase):
         time.sleep(SETTLING_SECONDS)
 
     def test_the_client_is_asked_for_however_fresh_its_command_is(self):
-        commands = ["DELETE {}", "EXPUNGE", "UID EXPUNGE 1:100", "CLOSE", "UID STORE 1:100 +FLAGS (\\Deleted)"]
+        commands = ["DELETE {}", "EXPUNGE", "UID EXPUNGE 1:100", "UID EXPUNGE 1:100000", "CLOSE"]
+        commands.append("UID STORE 1:100 +FLAGS (\\Deleted)")
         for number, command in enumerate(commands):
             with self.subTest(command):
                 folder = f"Work{number}"
@@ -29,4 +31,19 @@ class UntoldMail(ClusterCase):
                 self.owner.ok(f"APPEND {folder} (\\Deleted)", mail.message("untold"))
                 self.assertIn(PROBE, self.late.ok(command.format(folder)).untagged)
         left = [self.owner.status(f"Work{number}")["MESSAGES"] for number in range(1, len(commands))]
-        self.assertEqual((self.owner.run("STATUS Work0 (MESSAGES)").status, left), ("NO", [0, 0, 0, 1]))
+        self.assertEqual((self.owner.run("STATUS Work0 (MESSAGES)").status, left), ("NO", [0, 0, 0, 0, 1]))
+
+    def test_it_is_asked_for_if_it_was_told_only_after_it_had_sent_the_command(self):
+        self.owner.ok("APPEND INBOX", mail.message("untold"))
+        reply = self.late.ok("SELECT INBOX\r\nnext STORE 1:* +FLAGS (\\Deleted)")
+        self.assertEqual((reply.parsed("EXISTS"), self.late.line()), ([["1", "EXISTS"]], PROBE))
+
+    # Known issue: within 0.1 s of its last packet, such a command runs unasked.
+    @unittest.expectedFailure
+    def test_it_is_asked_for_before_it_overwrites_a_later_flag_too(self):
+        self.owner.ok("APPEND INBOX", mail.message("known"))
+        for session in (self.owner, self.late):
+            session.ok("SELECT INBOX")
+        for number in range(50):
+            self.owner.ok(f"STORE 1 FLAGS (later{number})")
+            self.assertIn(PROBE, self.late.ok("STORE 1 FLAGS ()").untagged)

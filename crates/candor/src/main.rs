@@ -37,7 +37,7 @@ fn run() -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    process::abort_on_panic();
+    process::abort_on_panic(candor_protocol::is_panic_contained);
     let code = match run().map_err(anyhow::Error::downcast) {
         Ok(()) => ExitCode::SUCCESS,
         Err(Ok(cli::status::CheckFailed(code))) => ExitCode::from(code),

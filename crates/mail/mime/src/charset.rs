@@ -76,7 +76,10 @@ impl TextDecoder {
         if let Some(decoder) = Iso2022::named(charset) {
             return Self(Method::Iso2022(decoder));
         }
-        let by_lines = line_decoder(charset).or_else(|| charset_decoder(charset));
+        // For a few, the library makes one U+FFFD of any text, as browsers do.
+        let is_refused = Encoding::for_label(charset) == Some(encoding_rs::REPLACEMENT);
+        let by_lines =
+            line_decoder(charset).or_else(|| charset_decoder(charset).filter(|_| !is_refused));
         Self(match (Charset::named(charset), by_lines) {
             (Some(Charset(encoding)), _) => Method::Streaming(encoding.new_decoder()),
             (None, Some(decode)) => Method::ByLines {

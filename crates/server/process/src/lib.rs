@@ -29,9 +29,9 @@ struct Queues {
 }
 
 /// A panic is a broken invariant. The other copies carry on, whereas a node that lost one thread
-/// would look alive and do nothing.
-pub fn abort_on_panic() {
-    std::panic::set_hook(Box::new(|panic| {
+/// would look alive and do nothing. Only one that `is_contained` is just reported.
+pub fn abort_on_panic(is_contained: fn() -> bool) {
+    std::panic::set_hook(Box::new(move |panic| {
         let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
         let name = thread.name().unwrap_or("<unnamed>");
         match backtrace.status() {
@@ -40,8 +40,10 @@ pub fn abort_on_panic() {
             }
             _ => complain(format_args!("thread '{name}' {panic}")),
         }
-        drain_output();
-        std::process::abort();
+        if !is_contained() {
+            drain_output();
+            std::process::abort();
+        }
     }));
 }
 
@@ -171,7 +173,7 @@ mod tests {
     #[test]
     fn a_panic_is_reported_and_ends_the_process_even_if_nobody_reads() {
         if let Ok(lines) = std::env::var(LINES_VARIABLE) {
-            abort_on_panic();
+            abort_on_panic(|| false);
             queue_output().unwrap();
             log_to_stderr("info");
             (0..lines.parse().unwrap()).for_each(|line: u32| tracing::info!(line));

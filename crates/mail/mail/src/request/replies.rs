@@ -2,6 +2,7 @@
 
 use candor_store::{Epoch, ReadPages};
 
+use crate::account::directory;
 use crate::account::mailbox::Mailbox;
 use crate::folder::validity;
 use crate::job::{Result, Stop};
@@ -47,6 +48,13 @@ pub(crate) fn without_news(
     timeline: Epoch,
     mut answer: Answer,
 ) -> Result<Reply> {
+    // A receipt may outlast its account's listing, without which its UIDVALIDITY is not known.
+    if matches!(answer, Answer::Appended { .. } | Answer::Copied { .. })
+        && request.incarnation.is_some_and(|it| it.is_of_login())
+        && directory::find(pages, &request.account)?.is_none()
+    {
+        return Err(Refusal::InDoubt.into());
+    }
     validity::update(pages, &request.account, timeline, &mut answer)?;
     Ok(Reply::new(answer, None))
 }

@@ -178,3 +178,26 @@ fn a_new_active_keeps_an_earlier_upload_for_one_lease() {
     lone.tidy();
     assert_eq!(lone.allocated(), 1);
 }
+
+#[test]
+fn a_database_that_no_longer_has_the_account_tells_its_sessions_no_uid_validity() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let Ok(Answer::Account(_, incarnation)) = lone.ask(ANN, Query::Account) else {
+        panic!("no account");
+    };
+    let mut call = lone.new_call(ANN, Operation::Change(append(message(10))));
+    let answer = lone.call(&call).unwrap().answer;
+    lone.must(ANN, Change::DeleteAccount);
+    let mut repeat = |incarnation| {
+        call.request.incarnation = incarnation;
+        let (request, timeline) = (&call.request, Default::default());
+        lone.read(|pages| {
+            crate::request::replies::without_news(pages, request, timeline, answer.clone())
+        })
+    };
+    assert!(repeat(None).is_ok(), "a delivery needs none");
+    assert!(matches!(
+        repeat(Some(incarnation)),
+        Err(crate::job::Stop::Refused(Refusal::InDoubt))
+    ));
+}

@@ -254,3 +254,9 @@ fn the_characters_that_jis_x_0213_added_are_decoded() {
         assert_eq!(decode_header(word.as_bytes()), "a俱𠂉か゚鷗𪚲宖ｱ");
     }
 }
+
+#[test]
+fn a_charset_that_browsers_refuse_keeps_its_ascii() {
+    let text = candor_mime::TextDecoder::new(b"hz-gb-2312").decode(b"invoice 7", true);
+    assert_eq!(text, "invoice 7");
+}

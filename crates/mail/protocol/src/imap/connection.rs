@@ -73,6 +73,8 @@ pub struct Connection<T> {
     has_been_probed: bool,
     /// The present command may destroy mail that its client has not been told of.
     pub reaches_untold_mail: bool,
+    /// The present command was sent before some news that has been told since.
+    pub is_ahead_of_news: bool,
     is_broken: bool,
     /// How long the present command has waited for its client to send or to read.
     pub client_time: Duration,
@@ -98,6 +100,7 @@ impl<T: Transport> Connection<T> {
             command_began: Instant::now(),
             has_been_probed: false,
             reaches_untold_mail: false,
+            is_ahead_of_news: false,
             is_broken: false,
             client_time: Duration::ZERO,
             selected_name: Box::default(),
@@ -143,6 +146,7 @@ impl<T: Transport> Connection<T> {
 
     /// Reads a command. That of an APPEND stops short of the message.
     pub async fn read_command(&mut self, limits: Limits) -> Result<Frame, Failure> {
+        self.is_ahead_of_news &= !self.input.is_empty();
         self.input.shrink();
         if !self.pipeline.has_next() {
             self.out.shrink();
@@ -421,7 +425,7 @@ impl<T: Transport> Caller for Connection<T> {
         let probe = Box::pin(within(PROBE_TIMEOUT, self.probe(is_in_doubt)));
         if probe.await.is_ok() {
             // Or each further command of a long pipeline would need a probe.
-            self.input.heard_at = asked;
+            (self.input.heard_at, self.is_ahead_of_news) = (asked, false);
             // Or a slow line would be probed at each sending. Its silence still counts.
             self.command_began = Instant::now();
             return true;

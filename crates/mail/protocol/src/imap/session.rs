@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use candor_events::timings;
-use candor_mail::MAX_BATCH_BYTES;
+use candor_mail::{FlagEdit, Flags, MAX_BATCH_BYTES};
 use tokio::time::Instant;
 
 use super::commands::{
@@ -183,6 +183,13 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         let began = Instant::now();
         self.connection.client_time = Default::default();
         let mut _pass = None;
+        let before = self.selected.as_ref().map(View::watch);
+        let is_own_change = matches!(
+            command,
+            Ok(Command::Store(_) | Command::Expunge(_) | Command::Move(..))
+        );
+        self.connection.reaches_untold_mail =
+            self.connection.is_ahead_of_news && command.as_ref().is_ok_and(deletes_mail);
         let answers_left = self.connection.pipeline.answers_left();
         let outcome = match command {
             Ok(command) => match self.admit(&command).await {
@@ -218,6 +225,11 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         self.tell_news(may_renumber, outcome.is_ok()).await?;
         if let Some(view) = &mut self.selected {
             view.conclude(&mut outcome, &mut self.connection.out);
+            let now = view.watch();
+            self.connection.is_ahead_of_news |= before.is_none_or(|it| {
+                (it.folder, it.uid_next) != (now.folder, now.uid_next)
+                    || now.known.0.0 > it.known.0.0 + u64::from(is_own_change)
+            });
         }
         let tag = syntax::tag(&frame.text).unwrap_or(b"*");
         put_completion(&mut self.connection.out, tag, &outcome);
@@ -398,6 +410,13 @@ fn changes_mail(command: &Command, has_selected: bool) -> Option<bool> {
         Folder(_) | Append(_) => Some(true),
         Noop | Check | Fetch(_) | Search(_) => has_selected.then_some(false),
         Close | Expunge(_) | Store(_) | Copy(..) | Move(..) => has_selected.then_some(true),
+    }
+}
+
+fn deletes_mail(command: &Command) -> bool {
+    match command {
+        Command::Store(it) => it.edit != FlagEdit::Remove && it.flags.has(Flags::DELETED),
+        _ => matches!(command, Command::Expunge(_) | Command::Close),
     }
 }
 

@@ -115,7 +115,10 @@ impl<S: MailService> User<S> {
         let reply = self
             .send_change(change, view.as_deref(), connection)
             .await?;
-        Ok(take_news(reply, view, &mut connection.out))
+        if let Some(view) = view {
+            view.absorb_or_miss(reply.news, &mut connection.out);
+        }
+        Ok(reply.answer)
     }
 
     /// Like [`Self::change`], for one that destroys mail. The command may be late, and its client gone.
@@ -178,7 +181,8 @@ impl<S: MailService> User<S> {
         // The call has no time to wait for that.
         fetcher.make_way_for_probe().await;
         let reply = self.service.call_for(request, &mut fetcher).await?;
-        Ok(take_news(reply, Some(view), &mut connection.out))
+        view.absorb_or_miss(reply.news, &mut connection.out);
+        Ok(reply.answer)
     }
 
     pub fn request(&self, operation: Operation, view: Option<&View>) -> Request {

@@ -268,6 +268,14 @@ impl View {
         self.watch.uid_next.0.saturating_add(LOOKAHEAD)
     }
 
+    /// For a change's reply. One from a database that has handed the account over has no news.
+    pub fn absorb_or_miss(&mut self, news: Option<News>, out: &mut Output) {
+        match news {
+            Some(news) => self.absorb(news, out),
+            None => self.is_behind = true,
+        }
+    }
+
     /// Announces new messages at once, since any later response may refer to them.
     pub fn absorb(&mut self, news: News, out: &mut Output) {
         let News::Changes(changes) = news else {

@@ -259,3 +259,17 @@ async fn a_command_that_waited_behind_another_asks_whether_its_client_is_still_t
         assert!(client.responses().await.starts_with("* OK Still working"));
     }
 }
+
+#[tokio::test]
+async fn a_change_that_is_answered_without_news_fetches_it_before_its_ok() {
+    let (world, mut client) = World::with_messages(2).await;
+    client.run("CREATE Other").await;
+    world.meddle(|mail, mut request| {
+        if matches!(request.operation, candor_mail::Operation::Change(_)) {
+            request.watch = None;
+        }
+        mail.call(request)
+    });
+    let responses = format!("{:?}", client.run("MOVE 2 Other").await);
+    assert!(responses.contains("* 2 EXPUNGE"), "{responses}");
+}

@@ -33,6 +33,7 @@ pub async fn append(
         watch: view.as_deref().map(View::watch),
     };
     let folder = &target.folder.clone();
+    let makes_call = !connection.pipeline.has_next();
     let in_run = pipeline::append(connection, &user.service, &budget, (&target, &message));
     let (result, count) = match in_run.await {
         Some(result) => (result, 1),
@@ -41,8 +42,8 @@ pub async fn append(
     let uids = (result.as_ref().ok()).map(|it| Uids::adjacent(it.uid.0, count.into()));
     user.record(Kind::Append { folder, uids }, result.as_ref().err());
     let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
-    if let (Some(view), Some(news)) = (view, saved.news) {
-        view.absorb(news, &mut connection.out);
+    if let Some(view) = view.filter(|_| makes_call || saved.news.is_some()) {
+        view.absorb_or_miss(saved.news, &mut connection.out);
     }
     let (validity, first) = (saved.uid_validity.0, saved.uid.0);
     Ok(Done::With(match first.saturating_add(count - 1) {

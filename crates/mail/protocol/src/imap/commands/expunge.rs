@@ -1,6 +1,6 @@
 //! EXPUNGE and CLOSE.
 
-use candor_mail::{Change, Refusal, UidSet};
+use candor_mail::{Change, Refusal, UidSet, Watch};
 
 use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -18,11 +18,13 @@ pub async fn expunge(
     if selection.view.is_read_only {
         return Err(Failure::READ_ONLY);
     }
+    // Before any news that it takes to understand the set.
+    let known = selection.view.watch();
     let uids = match target {
         Some(target) => Some(selection.uids_to_change(&target).await?),
         None => None,
     };
-    let [checked, unchecked] = changes(selection.view, uids);
+    let [checked, unchecked] = changes(known, uids);
     let view = Some(&mut *selection.view);
     match Box::pin((selection.user).destroy(checked, unchecked, view, selection.connection)).await {
         Ok(_) => Ok(Done::Plainly),
@@ -32,8 +34,8 @@ pub async fn expunge(
 }
 
 /// For [`User::destroy`].
-fn changes(view: &View, uids: Option<UidSet>) -> [Change; 2] {
-    let (folder, known) = (view.folder(), view.watch().known.0);
+fn changes(watch: Watch, uids: Option<UidSet>) -> [Change; 2] {
+    let (folder, known) = (watch.folder, watch.known.0);
     let checked = Change::ExpungeKnown {
         folder,
         uids: uids.clone(),
@@ -49,7 +51,7 @@ pub async fn close(
     selected: &mut Option<View>,
 ) -> Outcome {
     if let Some(view) = selected.as_ref().filter(|view| !view.is_read_only) {
-        let [checked, unchecked] = changes(view, None);
+        let [checked, unchecked] = changes(view.watch(), None);
         match Box::pin(user.destroy(checked, unchecked, None, connection)).await {
             Ok(_) | Err(Refusal::NoSuchFolder) => {}
             Err(refusal) => return Err(refusal.into()),

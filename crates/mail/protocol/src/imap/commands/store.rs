@@ -34,7 +34,7 @@ pub async fn store(
             let last_told = selection.view.last_told();
             let uids = selection.uids_to_change(&command.target).await?;
             has_read_news_first = progress(selection.view) != (known, was_behind);
-            selection.connection.reaches_untold_mail = uids.max() > Some(last_told)
+            selection.connection.reaches_untold_mail |= uids.max() > Some(last_told)
                 && command.edit != FlagEdit::Remove
                 && command.flags.has(Flags::DELETED);
             let change = Change::Store {

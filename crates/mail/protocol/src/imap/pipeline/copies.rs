@@ -30,8 +30,9 @@ pub async fn copy(
         Some(Part::Copy(part)) => *part,
         Some(_) => unreachable!("a part is left only for a command of its kind"),
     };
-    if let Some(news) = news {
-        selection.view.absorb(news, &mut selection.connection.out);
+    // The last command has the reply's own news.
+    if news.is_some() || !selection.connection.pipeline.has_next() {
+        (selection.view).absorb_or_miss(news, &mut selection.connection.out);
     }
     Ok(Some(answer))
 }

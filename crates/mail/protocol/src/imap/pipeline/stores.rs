@@ -77,6 +77,9 @@ async fn change_run(
             return Ok(pipeline.give_up_changes(sets.len(), refusal)?);
         }
     };
+    if reply.news.is_none() {
+        (selection.view).absorb_or_miss(None, &mut selection.connection.out);
+    }
     let Answer::Stored {
         modseq: last,
         conflicts: idle,
