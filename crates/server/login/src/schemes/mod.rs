@@ -7,7 +7,8 @@ mod tests;
 use argon2::password_hash::phc::PasswordHash;
 use argon2::password_hash::{Error, PasswordHasher, PasswordVerifier};
 use argon2::{Argon2, Params};
-use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
+use base64::engine::{GeneralPurpose, general_purpose::PAD};
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use md5::Md5;
 use sha1::Sha1;
 use sha2::{Digest, Sha256, Sha512};
@@ -23,6 +24,11 @@ const MAX_HASH_BYTES: usize = 512;
 const MAX_PBKDF2_ROUNDS: u32 = 1_000_000;
 const MAX_ARGON2_KIB: u32 = 128 << 10;
 const MAX_ARGON2_KIB_PASSES: u64 = 512 << 10;
+/// It ignores the unused bits of the last digit.
+const DOVECOTS_BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    PAD.with_decode_allow_trailing_bits(true),
+);
 
 /// None repeats what was given, which may be a password.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -143,8 +149,6 @@ impl<'a> Hash<'a> {
         if password.is_empty() || password.contains(&0) {
             return Some(false);
         }
-        // These hashes compare in constant time.
-        let is_same = |a: &[u8], b: &[u8]| blake3::hash(a) == blake3::hash(b);
         Some(match self {
             Self::Argon2 { hash, .. } => match Argon2::default().verify_password(password, &**hash)
             {
@@ -232,6 +236,11 @@ impl<'a> Hash<'a> {
     }
 }
 
+/// These hashes compare in constant time.
+fn is_same(one: &[u8], other: &[u8]) -> bool {
+    blake3::hash(one) == blake3::hash(other)
+}
+
 /// A hash that is text of its own is stored without an encoding, and Argon2 under its full name.
 fn plainly_spelled(scheme: &str, text: &str) -> Result<String, BadPassword> {
     let (name, encoding) = split_encoding(scheme);
@@ -262,7 +271,9 @@ fn split_encoding(scheme: &str) -> (&str, Option<&str>) {
 fn decode(text: &str, encoding: &str) -> Result<Vec<u8>, BadPassword> {
     match encoding {
         "HEX" => hex::decode(text).or(Err(BadPassword::Malformed)),
-        "B64" | "BASE64" => BASE64_STANDARD.decode(text).or(Err(BadPassword::Malformed)),
+        "B64" | "BASE64" => DOVECOTS_BASE64
+            .decode(text.replace([' ', '\t', '\r', '\n'], ""))
+            .or(Err(BadPassword::Malformed)),
         _ => Err(BadPassword::UnknownScheme),
     }
 }

@@ -30,6 +30,14 @@ const HASHES: &str = "\
 {SHA256.HEX}281865c94e4da7fe81fdda80f33939222c24efd7de8a48f6fad7237bc2a8b0f5
 {PLAIN-MD5.B64}5gUO4cvauUpBInHRvM+NPw==
 ";
+/// Other programs make these, and `doveadm pw -t` takes them.
+const UNUSUAL_HASHES: &str = "\
+{MD5-CRYPT}$1$a+ é!=_$xIWBQ9x4F/C5siDBP9Wa8/
+{SHA256-CRYPT}$5$q+Zk-_==$27P6q1TUex8jziuP92bw5v5E/sScdWS.DwipXr4P5Q5
+{SHA512-CRYPT}$6$#%&()+,-<=>?@[]~$Ylof5.VNSGLPbCDeHlu9/Kg6fqCf9GTggLcZc43VtdJsMjZeHiF0LJ788X1DDZI0ejPL1TrbhzUPrrxbhDJyU/
+{CRYPT}$6$rounds=1000$rounds=1$x6hk1mPDLw8mVaFmZrebyuVPTFaSm4FL0bb5SYHa/sr1GjhMTJFK5vcJWgCU8NM3TJtfBiFz2PAiQ7TzFVFcB/
+{SHA}LlvRe3Gwm0mZ PhDkIncQGggAm7Z=
+";
 
 fn fits(text: &str, password: &str) -> bool {
     let Ok(Secret::Hashed(stored)) = Secret::import(text, None) else {
@@ -43,7 +51,7 @@ fn fits(text: &str, password: &str) -> bool {
 
 #[test]
 fn dovecots_hashes_fit_their_password_alone() {
-    for hash in HASHES.lines() {
+    for hash in HASHES.lines().chain(UNUSUAL_HASHES.lines()) {
         assert!(fits(hash, PASSWORD), "{hash}");
         for wrong in ["Sésame 1", "", "sésame 1\0", hash] {
             assert!(!fits(hash, wrong), "{hash}");
@@ -53,6 +61,18 @@ fn dovecots_hashes_fit_their_password_alone() {
             hash.contains("ARGON2")
         );
     }
+}
+
+#[test]
+fn the_bcrypt_with_signed_bytes_ignores_what_it_does_in_dovecot() {
+    let hash = "{BLF-CRYPT}$2x$05$b0KiL/AMfI6eE.yIqhQzl.pL/DN9L4waM0SMAq0j4ld3ol3IeamuS";
+    let verdicts = [PASSWORD, "Sésame 1", "sésame 2"].map(|it| fits(hash, it));
+    assert_eq!(verdicts, [true, true, false]);
+    assert!(
+        Hash::parse(hash)
+            .unwrap()
+            .may_ignore_part_of(PASSWORD.as_bytes())
+    );
 }
 
 #[test]
@@ -132,10 +152,10 @@ fn hashes_that_are_too_costly_or_could_never_fit_are_refused() {
 fn odd_hashes() -> impl Strategy<Value = String> {
     prop_oneof![
         "[./0-9A-Za-z]{13}",
-        r"\$1\$[./a-z]{0,9}\$[./0-9A-Za-z]{22}",
-        r"\$2[aby]\$0[34]\$[./0-9A-Za-z]{53}",
+        r"\$1\$[./a-z+=é ]{0,9}\$[./0-9A-Za-z]{22}",
+        r"\$2[abxy]\$0[34]\$[./0-9A-Za-z]{53}",
         r"\$5\$rounds=(999|1000)\$[./a-z]{0,17}\$[./0-9A-Za-z]{43}",
-        r"\$6\$(rounds=1000\$)?(rounds|[./a-z]{0,17})\$[./0-9A-Za-z]{86}",
+        r"\$6\$(rounds=1000\$)?(rounds|[./a-z+=é ]{0,17})\$[./0-9A-Za-z]{86}",
         r"\{PBKDF2\}\$1\$[a-zé]{0,9}\$[+]?[0-9]\$[0-9a-f]{40}",
         r"\$argon2(i|id|d)\$(v=1[679]\$)?m=[0-9]{1,2},t=[0-2],p=[0-3](,(keyid|data)=A{0,12})?\$A{0,70}(\$A{0,90})?",
         r"\{S?(MD5|SHA(256|512)?)(\.HEX|\.B64)?\}([0-9a-f]{4}){0,40}",
