@@ -100,6 +100,8 @@ struct Question<'a> {
     /// Without one, it is enough that there is an entry.
     password: Option<&'a [u8]>,
     was_tried: bool,
+    /// Is given the values of the entry that is found.
+    values: &'a mut Vec<String>,
 }
 
 pub struct Directory {
@@ -193,16 +195,28 @@ impl Directory {
         // A bind without a password succeeds, as nobody. Some servers end a password at a NUL.
         match password.is_empty() || password.contains(&0) {
             true => Outcome::Wrong,
-            false => self.ask_any(address, Some(password)).await,
+            false => self.ask_any(address, Some(password), &mut Vec::new()).await,
         }
     }
 
     /// Whether a user who has proved who they are still has an entry.
     pub async fn check_entry(&self, address: &str) -> Outcome {
-        self.ask_any(address, None).await
+        self.ask_any(address, None, &mut Vec::new()).await
     }
 
-    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> Outcome {
+    /// All addresses of the entry that has this one. `None` if there is none, or no server says.
+    pub async fn addresses_of_entry(&self, address: &str) -> Option<Vec<String>> {
+        let mut values = Vec::new();
+        let outcome = self.ask_any(address, None, &mut values).await;
+        (outcome == Outcome::Right).then(|| spelling::addresses_in(&values, address))
+    }
+
+    async fn ask_any(
+        &self,
+        address: &str,
+        password: Option<&[u8]>,
+        values: &mut Vec<String>,
+    ) -> Outcome {
         let spellings = spelling::spellings(address);
         let filters = spellings.iter().map(|it| self.settings.filter_for(it));
         let Some(filters) = filters.collect::<Option<Vec<_>>>() else {
@@ -218,6 +232,7 @@ impl Directory {
             attributes: spelling::compared_attributes(&self.settings.filter),
             password,
             was_tried,
+            values,
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());
         for number in (first..self.servers.len()).chain(0..first) {
@@ -307,21 +322,19 @@ async fn decide(
     base: &str,
     question: &mut Question<'_>,
 ) -> io::Result<Outcome> {
-    let found = succeeded(
+    let mut found = succeeded(
         "the search",
         connection
             .search(base, &question.filter, &question.attributes)
             .await?,
     )?;
-    let entry = match &found.entries[..] {
-        [] => None,
-        [entry] if !entry.name.is_empty() => Some(entry),
+    (found.entries).retain(|it| spelling::is_spelled_alike(question.address, &it.values));
+    let entry = match &mut found.entries[..] {
+        [] => return Ok(Outcome::Wrong),
+        [entry] if !entry.name.is_empty() => entry,
         _ => return Err(io::Error::other("the filter does not find one entry alone")),
     };
-    let entry = entry.filter(|it| spelling::is_spelled_alike(question.address, &it.values));
-    let Some(entry) = entry else {
-        return Ok(Outcome::Wrong);
-    };
+    *question.values = std::mem::take(&mut entry.values);
     let Some(password) = question.password else {
         return Ok(Outcome::Right);
     };
@@ -353,6 +366,7 @@ pub async fn replay(replies: &[u8]) -> Option<Outcome> {
         attributes: Vec::new(),
         password: Some(b"secret"),
         was_tried: false,
+        values: &mut Vec::new(),
     };
     decide(&mut connection, "", &mut question).await.ok()
 }

@@ -26,10 +26,28 @@ pub fn is_spelled_alike(address: &str, values: &[String]) -> bool {
     if address.is_ascii() && values.iter().all(|it| it.is_ascii()) {
         return true;
     }
-    let has = |part: &str| values.iter().any(|it| fold(it).contains(&fold(part)));
+    let has = |wanted: &str| {
+        let wanted = fold(wanted);
+        (values.iter()).any(|it| words(it).chain([it.as_str()]).any(|it| fold(it) == wanted))
+    };
     let user = address.rsplit_once('@').map_or(address, |(user, _)| user);
     // An entry may hold the user alone, as `uid` does.
     spellings(address).iter().any(|it| has(it)) || values.iter().any(|it| fold(it) == fold(user))
+}
+
+/// The addresses in the `values` of the entry of `address`. A user alone is taken to be in its domain.
+pub fn addresses_in(values: &[String], address: &str) -> Vec<String> {
+    let domain = address.rsplit_once('@').map_or("", |(_, domain)| domain);
+    let of_value = |value: &String| match value.contains('@') {
+        true => Vec::from_iter(words(value).filter(|it| it.contains('@')).map(String::from)),
+        false => vec![format!("{value}@{domain}")],
+    };
+    values.iter().flat_map(of_value).collect()
+}
+
+/// A value may have more than the address, as `smtp:ann@example.org` has.
+fn words(value: &str) -> impl Iterator<Item = &str> {
+    value.split([' ', ':', ';', ',', '<', '>'])
 }
 
 fn fold(text: &str) -> String {

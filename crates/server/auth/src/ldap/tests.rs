@@ -68,6 +68,8 @@ fn an_entry_opens_only_the_account_that_it_spells() {
         ("ａnn@b", "ann", false),
         ("straße@b", "strasse@b", false),
         ("strasse@b", "Straße@b", false),
+        ("straße@b", "am.straße@b", false),
+        ("straße@b", "straße@b.test", false),
         ("straße@b", "smtp:Straße@B", true),
         ("ann@straße.test", "ann@strasse.test", false),
         ("ann@bücher.test", "Ann@xn--bcher-kva.test", true),

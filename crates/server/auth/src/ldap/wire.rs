@@ -8,11 +8,12 @@ use bytes::BytesMut;
 use ldap3::asn1::{ASNTag, write};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-const MAX_REPLY_BYTES: usize = 64 << 10;
+/// Of all replies to one request. That is room for about 25,000 addresses.
+const MAX_REPLY_BYTES: usize = 1 << 20;
 /// Entries and references, before a search's result.
 const MAX_REPLIES: usize = 64;
-/// The second shows that an address is ambiguous.
-const MAX_ENTRIES: u8 = 2;
+/// A search also finds the entries that spell the address otherwise.
+const MAX_ENTRIES: u8 = 16;
 
 const BOOLEAN: u8 = 0x01;
 const INTEGER: u8 = 0x02;
@@ -122,9 +123,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let message = [element(INTEGER, &[self.last_id]), request].concat();
         self.stream.write_all(&element(SEQUENCE, &message)).await?;
         self.stream.flush().await?;
-        let mut entries = Vec::new();
+        let (mut entries, mut room) = (Vec::new(), MAX_REPLY_BYTES);
         for _ in 0..MAX_REPLIES {
-            let message = self.read_message().await?;
+            let message = self.read_message(room).await?;
+            room -= message.len();
             let mut message = &message[..];
             if expect(&mut message, INTEGER)? != [self.last_id] {
                 return Err(malformed());
@@ -151,14 +153,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     /// Reads no further than its end, since TLS may follow.
-    async fn read_message(&mut self) -> io::Result<Vec<u8>> {
+    async fn read_message(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
         let mut header = vec![0; 2];
         self.stream.read_exact(&mut header).await?;
         header.resize(2 + extra_length_bytes(header[1]), 0);
         self.stream.read_exact(&mut header[2..]).await?;
-        let (SEQUENCE, length @ ..=MAX_REPLY_BYTES) = take_header(&mut &header[..])? else {
+        let (SEQUENCE, length) = take_header(&mut &header[..])? else {
             return Err(malformed());
         };
+        if length > max_bytes {
+            let why = format!("the reply has over {MAX_REPLY_BYTES} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidData, why));
+        }
         let mut message = vec![0; length];
         self.stream.read_exact(&mut message).await?;
         Ok(message)

@@ -59,7 +59,7 @@ pub enum Rejection {
 #[derive(Debug, PartialEq)]
 pub struct Bearer {
     pub address: String,
-    /// From now until the token would be refused.
+    /// From the time that it was checked for, until the token would be refused.
     pub lifetime: Duration,
 }
 
@@ -88,12 +88,14 @@ impl Settings {
         token: &str,
         header: &Header,
         keys: &[Key],
+        unix_seconds: u64,
     ) -> Option<Result<Bearer, Rejection>> {
         let mut rules = Validation::new(header.alg);
         rules.set_required_spec_claims(&["exp", "iss", "aud"]);
         rules.set_issuer(&[&self.issuer]);
         rules.set_audience(&[&self.audience]);
-        (rules.validate_nbf, rules.leeway) = (true, CLOCK_LEEWAY_SECONDS);
+        // The library would go by this host's clock alone.
+        (rules.validate_exp, rules.validate_nbf) = (false, false);
         let algorithm = format!("{:?}", header.alg);
         let fits = |key: &&Key| {
             (header.kid.is_none() || key.id.is_none() || key.id == header.kid)
@@ -101,13 +103,11 @@ impl Settings {
         };
         keys.iter().filter(fits).find_map(|key| {
             let error = match jsonwebtoken::decode(token, &key.decoding, &rules) {
-                Ok(token) => return Some(self.bearer_of(&token.claims)),
+                Ok(token) => return Some(self.bearer_of(&token.claims, unix_seconds)),
                 Err(error) => error,
             };
             Some(Err(Rejection::Invalid(match error.kind() {
                 ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => return None,
-                ErrorKind::ExpiredSignature => "it has expired",
-                ErrorKind::ImmatureSignature => "it is not valid yet",
                 ErrorKind::InvalidIssuer => "it is from another issuer",
                 ErrorKind::InvalidAudience => "it is for another audience",
                 _ => "it is malformed, or lacks exp, iss or aud",
@@ -115,7 +115,8 @@ impl Settings {
         })
     }
 
-    fn bearer_of(&self, claims: &Value) -> Result<Bearer, Rejection> {
+    fn bearer_of(&self, claims: &Value, unix_seconds: u64) -> Result<Bearer, Rejection> {
+        let lifetime = lifetime_of(claims, unix_seconds)?;
         let has = |granted: &Value, wanted: &str| match granted {
             Value::String(scopes) => scopes.split(' ').any(|it| it == wanted),
             Value::Array(scopes) => scopes.iter().any(|it| it == wanted),
@@ -126,18 +127,36 @@ impl Settings {
             return Err(Rejection::Invalid("it lacks the scope"));
         }
         // Where users may type any address into their profile, this is all that tells.
-        let verified = &claims["email_verified"];
-        if self.address_claim == "email" && (verified == false || verified == "false") {
+        if self.address_claim == "email" && !is_true_or_absent(&claims["email_verified"]) {
             return Err(Rejection::Invalid("its address is not verified"));
         }
         let address = claims[&self.address_claim].as_str().map(String::from);
-        let expiry = claims["exp"].as_f64().unwrap_or_default() as u64;
-        let seconds = (expiry.saturating_add(CLOCK_LEEWAY_SECONDS))
-            .saturating_sub(jsonwebtoken::get_current_timestamp());
         Ok(Bearer {
             address: address.ok_or(Rejection::Invalid("it names no address"))?,
-            lifetime: Duration::from_secs(seconds),
+            lifetime,
         })
+    }
+}
+
+fn lifetime_of(claims: &Value, unix_seconds: u64) -> Result<Duration, Rejection> {
+    let time = |name| match claims.get(name).map(Value::as_f64) {
+        None => Ok(0),
+        Some(Some(seconds)) => Ok(seconds as u64),
+        Some(None) => Err(Rejection::Invalid("its exp or nbf is no number")),
+    };
+    if time("nbf")?.saturating_sub(CLOCK_LEEWAY_SECONDS) > unix_seconds {
+        return Err(Rejection::Invalid("it is not valid yet"));
+    }
+    let end = time("exp")?.saturating_add(CLOCK_LEEWAY_SECONDS);
+    let left = end.checked_sub(unix_seconds).map(Duration::from_secs);
+    left.ok_or(Rejection::Invalid("it has expired"))
+}
+
+/// Some issuers write a truth value as a string or a number.
+fn is_true_or_absent(claim: &Value) -> bool {
+    match claim {
+        Value::String(text) => text.eq_ignore_ascii_case("true") || text == "1",
+        _ => claim.is_null() || claim == true || claim == 1,
     }
 }
 
@@ -163,15 +182,17 @@ impl Issuer {
         Self { settings, keys }
     }
 
-    pub async fn check(&self, token: &str) -> Result<Bearer, Rejection> {
+    /// `unix_seconds` is the present time.
+    pub async fn check(&self, token: &str, unix_seconds: u64) -> Result<Bearer, Rejection> {
         let header = read_header(token)?;
-        if let Some(outcome) = self.settings.judge(token, &header, &self.keys.current()) {
+        let judge = |keys: &[Key]| self.settings.judge(token, &header, keys, unix_seconds);
+        if let Some(outcome) = judge(&self.keys.current()) {
             return outcome;
         }
         // The issuer may have a new key.
         let keys = self.keys.fresh().await.ok_or(Rejection::Undecided)?;
         let foreign = Rejection::Invalid("none of the issuer's keys has signed it");
-        (self.settings.judge(token, &header, &keys)).unwrap_or(Err(foreign))
+        judge(&keys).unwrap_or(Err(foreign))
     }
 }
 

@@ -38,5 +38,6 @@ pub fn sign(key: u8, header: &[u8], claims: &[u8]) -> String {
 pub fn judge(token: &str, key_set: &[u8]) -> Option<String> {
     signatures::install();
     let (header, keys) = (read_header(token).ok()?, keys::parse(key_set).ok()?);
-    Some(settings().judge(token, &header, &keys)?.ok()?.address)
+    let now = jsonwebtoken::get_current_timestamp();
+    Some(settings().judge(token, &header, &keys, now)?.ok()?.address)
 }

@@ -27,6 +27,12 @@ fn every_claim_must_fit() {
         ("scope", json!(["imap"]), true),
         ("email_verified", json!(true), true),
         ("email_verified", json!(false), false),
+        ("email_verified", json!("True"), true),
+        ("email_verified", json!("False"), false),
+        ("email_verified", json!(1), true),
+        ("email_verified", json!(0), false),
+        ("nbf", json!(now), true),
+        ("nbf", json!("tomorrow"), false),
         ("exp", json!(now - 10), false),
         ("exp", json!(null), false),
         ("exp", json!("never"), false),
@@ -72,7 +78,10 @@ async fn a_new_key_is_fetched_and_an_outage_refuses_no_token() {
     let issuer = Issuer::with_source(settings(), Source::File(file.path().into()));
     let check = async |key| {
         issuer
-            .check(&sign(key, HEADER, &claims("sub", json!("a"))))
+            .check(
+                &sign(key, HEADER, &claims("sub", json!("a"))),
+                jsonwebtoken::get_current_timestamp(),
+            )
             .await
     };
     std::fs::write(&file, key_set(1)).unwrap();

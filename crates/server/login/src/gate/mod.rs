@@ -60,7 +60,9 @@ pub struct Visitor<Service> {
     standing: Standing,
     master: Master,
     expiry: Option<Instant>,
+    /// These two are of the last login. A mail server's connection has many.
     account_name: Option<Box<str>>,
+    master_name: Option<Box<str>>,
 }
 
 enum Standing {
@@ -143,6 +145,7 @@ impl<Service: MailService> Gate<Service> {
             master: Master::default(),
             expiry: None,
             account_name: None,
+            master_name: None,
         }
     }
 }
@@ -197,6 +200,7 @@ impl<Service: MailService> Visitor<Service> {
             new_name,
         } = entry;
         self.account_name = new_name.map(|it| it.as_str().into());
+        self.master_name = master.as_ref().map(|it| it.0.as_str().into());
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
@@ -218,7 +222,7 @@ impl<Service: MailService> Visitor<Service> {
 
 impl<Service: MailService> Login for Visitor<Service> {
     async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
-        self.account_name = None;
+        (self.account_name, self.master_name) = (None, None);
         let mut attempt = recording::Attempt::begin(&claim);
         let (gate, began) = (&self.gate, Instant::now());
         self.last_login = Some(began);
@@ -244,7 +248,7 @@ impl<Service: MailService> Login for Visitor<Service> {
             address: Some(self.named.unwrap_or(self.peer).to_canonical()),
             app: self.app.clone(),
             account_name: self.account_name.clone(),
-            master: self.master.get().map(|it| it.0.as_str().into()),
+            master: self.master_name.clone(),
         }
     }
 

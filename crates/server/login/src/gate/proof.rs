@@ -13,14 +13,16 @@ use std::time::Duration;
 use candor_auth::app_password;
 use candor_auth::ldap::Outcome;
 use candor_auth::oauth::Rejection;
-use candor_mail::{Account, Address, Answer, Change, Operation};
+use candor_mail::{Account, Address, Answer, Change, NameEdit, Operation, Query, Refusal};
 use candor_protocol::{Claim, Denial, MailService};
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, timeout};
 
 use super::{Client, Gate, Holder};
 use crate::schemes::EXTERNAL;
 use crate::{Meaning, NamedAccount, Undecided, Verdict};
 
+const LOOKUPS_AT_ONCE: usize = 32;
 const REHASH_TIMEOUT: Duration = Duration::from_secs(2);
 /// No clock can count to every `exp`.
 const MAX_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
@@ -60,7 +62,7 @@ impl<Service: MailService> Gate<Service> {
     ) -> Result<Entry, Denial> {
         let (account, password, acting_as) = match claim {
             Claim::Token { account, token } => {
-                return self.check_token(client, account, &token).await;
+                return self.check_token(client, account, &token, known).await;
             }
             Claim::Password {
                 account,
@@ -80,6 +82,10 @@ impl<Service: MailService> Gate<Service> {
             tracing::info!(client = %client.address, ?denial, account, "an {} login failed", client.protocol);
         }
         let proof = proof?;
+        if found.is_none() {
+            // Boxed, or every session's future would have room for it.
+            Box::pin(self.require_unsuspended_entry(client, &account)).await?;
+        }
         let own = self.let_in(client, account, found).await?;
         let Some(other) = acting_as else {
             return Ok(own);
@@ -97,24 +103,29 @@ impl<Service: MailService> Gate<Service> {
         client: Client,
         wanted: Option<Address>,
         token: &str,
+        known: &mut Option<Address>,
     ) -> Result<Entry, Denial> {
         let refuse = |why: &str| {
             tracing::info!(client = %client.address, why, "an {} login's token was refused", client.protocol);
             Denial::Wrong
         };
         let issuer = self.authorities.issuer.as_ref().ok_or(Denial::Wrong)?;
-        let bearer = match issuer.check(token).await {
+        let unix_seconds = (self.service.unix_seconds().await).ok_or(Denial::Unavailable)?;
+        let checked_at = Instant::now();
+        let bearer = match issuer.check(token, unix_seconds).await {
             Ok(bearer) => bearer,
             Err(Rejection::Invalid(why)) => return Err(refuse(why)),
             Err(Rejection::Undecided) => return Err(Denial::Unavailable),
         };
-        let expiry = Instant::now() + bearer.lifetime.min(MAX_TOKEN_LIFETIME);
+        let expiry = checked_at + bearer.lifetime.min(MAX_TOKEN_LIFETIME);
         let account: Address =
             (bearer.address.parse()).map_err(|_| refuse("it names no address"))?;
         if wanted.is_some_and(|wanted| wanted != account) {
             return Err(refuse("it is for another user"));
         }
-        match self.find(&account).await? {
+        let found = self.find(&account).await?;
+        *known = found.as_ref().map(|it| it.first_address.clone());
+        match found {
             None if !self.authorities.creates_accounts => Err(refuse("its user has no account")),
             found => Ok(Entry {
                 expiry: Some(expiry),
@@ -144,7 +155,7 @@ impl<Service: MailService> Gate<Service> {
     ) -> Result<Entry, Denial> {
         let record = match found {
             Some(record) => record,
-            None => self.create(&account).await?,
+            None => Box::pin(self.create(&account)).await?,
         };
         if record.profile.access.is_suspended {
             tracing::info!(client = %client.address, %account, "a suspended account tried to log in");
@@ -158,6 +169,7 @@ impl<Service: MailService> Gate<Service> {
             self.authorities.creates_accounts,
             "nothing else proves a missing account"
         );
+        self.vacate(address).await.or(Err(Denial::Unavailable))?;
         let account = Account {
             password_hash: EXTERNAL.into(),
             quota_bytes: None,
@@ -175,6 +187,50 @@ impl<Service: MailService> Gate<Service> {
             None if !is_new => Err(Denial::Wrong),
             _ => Err(Denial::Unavailable),
         }
+    }
+
+    /// Frees a name that a deleted account has left. It refuses while a forcing or a restore may have
+    /// undone an account, an alias or a rename that had the address.
+    async fn vacate(&self, address: &Address) -> Result<(), Refusal> {
+        let are_confirmed = Operation::Query(Query::AccountsConfirmed);
+        self.service.ask(address, are_confirmed).await?;
+        match Meaning::of(&self.service, address).await? {
+            Meaning::Orphan {
+                is_in_doubt: true, ..
+            } => Err(Refusal::AccountsInDoubt),
+            Meaning::Orphan { alias, .. } if alias.claimed_at.is_some() => {
+                let (from, to) = (Some(alias), None);
+                let removal =
+                    Operation::Change(Change::EditNames(NameEdit::SwapAlias { from, to }));
+                self.service.ask(address, removal).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An LDAP entry may have several addresses, and a new account must be no way around a suspension.
+    async fn require_unsuspended_entry(
+        &self,
+        client: Client,
+        name: &Address,
+    ) -> Result<(), Denial> {
+        let Some(directory) = &self.authorities.directory else {
+            return Ok(());
+        };
+        let all = directory.addresses_of_entry(name.as_str()).await;
+        let all = all.ok_or(Denial::Unavailable)?;
+        let others = all.iter().filter_map(|it| it.parse::<Address>().ok());
+        let others = Vec::from_iter(others.filter(|it| it != name));
+        for some in others.chunks(LOOKUPS_AT_ONCE) {
+            let meanings = try_join_all(some.iter().map(|it| Meaning::of(&self.service, it))).await;
+            let meanings = meanings.or(Err(Denial::Unavailable))?;
+            let mut accounts = meanings.into_iter().filter_map(Meaning::into_account);
+            if let Some(it) = accounts.find(|it| it.profile.access.is_suspended) {
+                tracing::info!(client = %client.address, account = %it.name(), %name, "a suspended user tried to log in under another address");
+                return Err(Denial::Suspended);
+            }
+        }
+        Ok(())
     }
 
     /// A suspended account is open to a master, who may have to look into it or move it.
@@ -226,7 +282,8 @@ impl<Service: MailService> Gate<Service> {
             };
         }
         let (passwords, rank) = (&self.passwords, attempt.rank);
-        let guess = passwords.fingerprint(hash.unwrap_or(account.as_str()), password);
+        let subject = hash.unwrap_or(account.as_str());
+        let guess = passwords.fingerprint(subject, password);
         let (name, exists) = (account.as_str(), found.is_some());
         let may_enter = exists || self.authorities.creates_accounts;
         let verdict = match (hash, &self.authorities.directory) {
@@ -239,7 +296,7 @@ impl<Service: MailService> Gate<Service> {
                 }),
             },
             // A repetition runs up no debt, so it must not cost a hash either.
-            _ if attempt.last_wrong == Some(guess) => Ok(Verdict::Wrong),
+            _ if attempt.is_known_wrong(guess) => Ok(Verdict::Wrong),
             (Some(hash), _) => passwords.verify(hash, password, rank).await,
             (None, None) => passwords.pretend_to_verify(account, password, rank).await,
         };
@@ -259,7 +316,8 @@ impl<Service: MailService> Gate<Service> {
             }
             // It is not noted as wrong, since the right one may have been remembered only just now.
             Err(Undecided { was_guess: true }) => {
-                drop(attempt);
+                let stand_in = passwords.fingerprint(&format!("undecided {subject}"), password);
+                attempt.leave_undecided(stand_in);
                 Err(Denial::Unavailable)
             }
             Err(Undecided { was_guess: false }) => {

@@ -145,6 +145,30 @@ async fn a_repeated_wrong_password_costs_no_hash_and_works_once_it_is_the_passwo
 }
 
 #[tokio::test(start_paused = true)]
+async fn wrong_passwords_that_take_turns_cost_one_hash_and_one_failure_each() {
+    let rig = Rig::new(Logins::default(), WEAK).await;
+    for round in 0..20 {
+        for password in ["phone", "laptop", "tablet"] {
+            let outcome = rig.check(&mut rig.visitor(), &ann(), password).await;
+            assert_eq!(outcome, (Err(Denial::Wrong), round == 0));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_right_password_that_a_full_pool_put_off_is_not_throttled() {
+    let rig = Rig::new(Logins::default(), WEAK).await;
+    rig.pool.submit(crate::Rank::FIRST, || {});
+    for _ in 0..20 {
+        let outcome = rig.visitor().check(&ann(), b"test").await;
+        assert_eq!(outcome, Err(Denial::Unavailable));
+    }
+    assert!(rig.pool.do_next());
+    let (outcome, _) = rig.check(&mut rig.visitor(), &ann(), "test").await;
+    assert_eq!(outcome, Ok(rig.stored().await.1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_pool_gives_no_free_guesses_at_a_remembered_password() {
     let rig = Rig::new(Logins::default(), &new_hash(b"test").unwrap()).await;
     rig.check(&mut rig.visitor(), &ann(), "test")

@@ -8,6 +8,8 @@ use quick_cache::unsync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::guesses::RecentGuesses;
+
 pub const ORIGIN: Terms = Terms {
     credit: 30,
     repayment: Duration::from_secs(10),
@@ -54,7 +56,7 @@ pub enum Debtor {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     Right,
-    /// With the guess, if it is known to be wrong.
+    /// With the guess, if a repetition of it is to be free.
     Failed(Option<Fingerprint>),
     Withdrawn,
 }
@@ -113,8 +115,8 @@ pub struct Books {
     /// Oldest first. Settled ones stay until they are at the front.
     expiries: VecDeque<(Instant, Ticket)>,
     familiar: Cache<Key, ()>,
-    /// Each pair's last wrong guess. A mail app that repeats an old password learns nothing by it.
-    last_wrong: Cache<Key, Fingerprint>,
+    /// A mail app that repeats an old password learns nothing by it.
+    charged: RecentGuesses,
 }
 
 impl Debtor {
@@ -145,7 +147,7 @@ impl Books {
             holds: HashMap::new(),
             expiries: VecDeque::new(),
             familiar: Cache::new(MAX_ENTRIES),
-            last_wrong: Cache::new(MAX_ENTRIES),
+            charged: RecentGuesses::new(),
         }
     }
 
@@ -215,7 +217,7 @@ impl Books {
             exposure,
             price,
             is_familiar,
-            last_wrong: self.last_wrong.get(&liable).copied(),
+            last_wrong: self.charged.of(liable).first().copied(),
         })
     }
 
@@ -241,11 +243,7 @@ impl Books {
                 self.familiar.insert(liable, ());
                 false
             }
-            Outcome::Failed(Some(guess)) => {
-                let is_new = self.last_wrong.get(&liable) != Some(&guess);
-                self.last_wrong.insert(liable, guess);
-                is_new
-            }
+            Outcome::Failed(Some(guess)) => self.charged.note(liable, guess),
             Outcome::Failed(None) => true,
             Outcome::Withdrawn => false,
         }

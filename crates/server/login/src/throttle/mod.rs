@@ -13,6 +13,7 @@
 mod books;
 #[cfg(test)]
 mod cluster_tests;
+mod guesses;
 mod hold;
 #[cfg(test)]
 mod tests;
@@ -24,10 +25,12 @@ use candor_auth::keepers::{Fingerprint, Keepers};
 use candor_cluster::Origin;
 use candor_mail::Address;
 use candor_protocol::Denial;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Rank;
 use books::{Debtor, Key, ORIGIN, Outcome, Reply, Standing};
+use guesses::RecentGuesses;
 use hold::{Hold, Ledger};
 
 /// For credit that undecided attempts hold.
@@ -38,12 +41,16 @@ pub struct Throttle {
     /// Otherwise debts only set the order in which passwords are hashed, and stay on this node.
     is_enforced: bool,
     ledger: Arc<Ledger>,
+    /// Those that this node has found to be wrong. A keeper tells only of a pair's last one.
+    wrong: Arc<Mutex<RecentGuesses>>,
 }
 
 /// Counts as a failure if it is dropped undecided.
 pub struct Attempt {
     pub rank: Rank,
-    pub last_wrong: Option<Fingerprint>,
+    pair: Key,
+    last_wrong: Option<Fingerprint>,
+    wrong: Arc<Mutex<RecentGuesses>>,
     /// At the account's keeper, and at the origin's.
     holds: Option<(Hold, Hold)>,
     outcome: Outcome,
@@ -54,6 +61,7 @@ impl Throttle {
         Self {
             is_enforced,
             ledger: Ledger::new(keepers),
+            wrong: Arc::new(RecentGuesses::new().into()),
         }
     }
 
@@ -90,9 +98,10 @@ impl Throttle {
         is_shared: bool,
     ) -> Result<Option<Attempt>, Denial> {
         let key = |name: String| Key(self.ledger.keepers.debt_key(&name));
+        let pair_key = key(format!("pair {origin} {account}"));
         let debtor = Debtor::Account {
             account: key(format!("account {account}")),
-            pair: key(format!("pair {origin} {account}")),
+            pair: pair_key,
         };
         let Some((at_account, pair)) = self.hold(debtor, true).await? else {
             return Ok(None);
@@ -109,7 +118,9 @@ impl Throttle {
         };
         Ok(Some(Attempt {
             rank,
+            pair: pair_key,
             last_wrong: pair.last_wrong,
+            wrong: self.wrong.clone(),
             holds: Some((at_account, at_origin)),
             outcome: Outcome::Failed(None),
         }))
@@ -133,12 +144,23 @@ impl Throttle {
 }
 
 impl Attempt {
+    pub fn is_known_wrong(&self, guess: Fingerprint) -> bool {
+        self.last_wrong == Some(guess) || self.wrong.lock().of(self.pair).contains(&guess)
+    }
+
     pub fn succeed(mut self) {
         self.outcome = Outcome::Right;
     }
 
     pub fn fail(mut self, guess: Fingerprint) {
+        self.wrong.lock().note(self.pair, guess);
         self.outcome = Outcome::Failed(Some(guess));
+    }
+
+    /// It is charged, but not again when it is repeated. The password may be right, so `stand_in`
+    /// must differ from the fingerprint that [`Self::fail`] would be given.
+    pub fn leave_undecided(mut self, stand_in: Fingerprint) {
+        self.outcome = Outcome::Failed(Some(stand_in));
     }
 
     /// For an attempt from which the client learns nothing.

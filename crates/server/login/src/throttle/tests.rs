@@ -133,3 +133,17 @@ async fn slow_logins_of_regulars_neither_delay_a_newcomer_nor_win_strangers_more
     undecided.into_iter().for_each(Attempt::succeed);
     assert!(throttle.ledger.own.lock().holds_nothing());
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_so_many_different_guesses_are_free_to_repeat() {
+    let mut recent = RecentGuesses::new();
+    let mut new_ones = |count: usize| {
+        let is_new = |&it: &usize| recent.note(Key(1), [it as u8; 16].into());
+        (0..count).filter(is_new).count()
+    };
+    let most = super::guesses::MAX_PER_PAIR;
+    assert_eq!(
+        [most, most, most + 1, 1].map(&mut new_ones),
+        [most, 0, 1, 1]
+    );
+}
