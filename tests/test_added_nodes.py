@@ -31,3 +31,16 @@ class Listeners(Fleet, ClusterCase):
         old, new = (tomllib.loads(it.read_text()) for it in (model, self.folder / "node4.toml"))
         self.assertEqual(new["listen"]["sieve"], old["listen"]["sieve"].replace("127.0.0.1", "127.0.0.2"))
         self.assertEqual(new["auth"]["sasl"]["listen"], "127.0.0.1:12345")
+
+
+class Paths(ClusterCase):
+    def test_the_new_config_has_the_models_paths_as_they_are_written(self):
+        self.start(databases=1, users=1).wait_healthy()
+        model = self.cluster.dir / "node1/config.toml"
+        oauth = '[auth.oauth]\nissuer = "us"\naudience = "mail"\nkeys_file = "keys.json"\nca = "/etc/ca.pem"\n'
+        model.write_text(model.read_text().replace("[delivery]", '[delivery]\nsite_script = "site.sieve"') + oauth)
+        target = ["--config", model, "--token", self.cluster.nodes[0].token, "--out", self.folder]
+        candor("node", "add", f"127.0.0.2:{claim_ports()}", *target).check_returncode()
+        new = tomllib.loads((self.folder / "node4.toml").read_text())
+        paths = [new["auth"]["oauth"]["keys_file"], new["auth"]["oauth"]["ca"], new["delivery"]["site_script"]]
+        self.assertEqual(paths, ["keys.json", "/etc/ca.pem", "site.sieve"])

@@ -49,7 +49,16 @@ impl Add {
                 (first.config.clone(), Some(dir))
             }
         };
-        let model = Config::load(&model)?;
+        let model = match dev_dir {
+            Some(_) => Config::load(&model)?,
+            None => Config::load_as_written(&model)?,
+        };
+        let certificate_note = match has_public_certificates(&model) {
+            true => {
+                "\nIts mail certificate is from the cluster's CA, which mail apps do not know. Give it your public ones, in [tls]."
+            }
+            false => "",
+        };
         let ca = match model.tls.node {
             Some(_) => Some(self.authority(dev_dir.as_deref())?),
             None => None,
@@ -122,7 +131,8 @@ impl Add {
         say(format_args!(
             "Node {id} is in the cluster. Put {file}{with} on its host, and run there:\n    \
              candor node --config FILE\n\
-             It gets copies by `candor rebalance`, or when others are drained or rebuilt.{sieve}"
+             If the config names other files by relative paths, put those beside it too.\n\
+             It gets copies by `candor rebalance`, or when others are drained or rebuilt.{sieve}{certificate_note}"
         ));
         Ok(())
     }
@@ -140,13 +150,22 @@ impl Add {
     }
 }
 
+/// Whether the operator has replaced or added to the mail certificate that Candor issued.
+fn has_public_certificates(config: &Config) -> bool {
+    let folder = config.tls.node.as_ref().and_then(|it| it.ca.parent());
+    folder.is_some_and(|it| {
+        !config.tls.sni.is_empty() || config.tls.mail != certificates::tls_files(it).mail
+    })
+}
+
 pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::Result<()> {
     let path = ["nodes", &node.to_string()];
     client.change(Method::DELETE, &path, &removal).await?;
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
          are. Its own token and keys now open nothing. But its disks hold mail, and its config holds \
-         secrets that the nodes share, so wipe both. If you cannot, see docs/operating/tls.md."
+         secrets that the nodes share, as is `admin_token` if all configs have the same. So wipe \
+         both. If you cannot, see docs/operating/tls.md."
     ));
     // This fails if the node that answers has just removed itself.
     if let Ok(status) = client.read::<ClusterStatus>(&["status"], &()).await {

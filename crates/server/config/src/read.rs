@@ -151,19 +151,25 @@ struct NodeTable {
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, ConfigError> {
-        let text = candor_text::read_settings(file).map_err(|cause| ConfigError::Unreadable {
-            file: file.to_owned(),
-            cause,
-        })?;
-        Self::parse(&text, file)
+        Self::parse(&read_text(file)?, file)
+    }
+
+    /// As the model for another host's config: relative paths stay as they are written.
+    pub fn load_as_written(file: &Path) -> Result<Self, ConfigError> {
+        Self::parse_in(Path::new(""), &read_text(file)?, file)
     }
 
     pub(super) fn parse(text: &str, file: &Path) -> Result<Self, ConfigError> {
+        Self::parse_in(file.parent().unwrap_or(Path::new("")), text, file)
+    }
+
+    /// Relative paths start at `folder`.
+    fn parse_in(folder: &Path, text: &str, file: &Path) -> Result<Self, ConfigError> {
         let document = toml::from_str::<Document>(text).map_err(|error| Mistake {
             place: error.span().unwrap_or_default(),
             problem: without_value(error.message()),
         });
-        let config = document.and_then(|document| document.check(file));
+        let config = document.and_then(|document| document.check(folder));
         config.map_err(|Mistake { place, problem }| {
             let before = text.bytes().take(place.start);
             ConfigError::Invalid {
@@ -173,6 +179,13 @@ impl Config {
             }
         })
     }
+}
+
+fn read_text(file: &Path) -> Result<String, ConfigError> {
+    candor_text::read_settings(file).map_err(|cause| ConfigError::Unreadable {
+        file: file.to_owned(),
+        cause,
+    })
 }
 
 /// The parser quotes a value of the wrong type, and that may be a secret.
@@ -192,8 +205,7 @@ fn without_value(message: &str) -> String {
 }
 
 impl Document {
-    fn check(&self, file: &Path) -> Result<Config, Mistake> {
-        let folder = file.parent().unwrap_or(Path::new(""));
+    fn check(&self, folder: &Path) -> Result<Config, Mistake> {
         let (tls, security) = self.protection(folder)?;
         let cluster = Cluster {
             keys: self.cluster.keys()?,
