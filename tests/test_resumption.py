@@ -51,3 +51,14 @@ class Resumption(ClusterCase):
             node.start()
         wait_until(lambda: resumes(modern, nodes[0], nodes[1]), "new keys")
         self.assertFalse(visit(modern, nodes[1], session)[0])
+
+    def test_a_removal_ends_the_ticket_keys_that_the_removed_node_had(self):
+        *staying, leaving = nodes = self.start(tls=True, nodes=4, users=1, databases=1).nodes
+        context = tls.trusting(self.cluster.description["ca_file"])
+        wait_until(lambda: all(resumes(context, a, b) for a in nodes for b in nodes), "shared keys")
+        session = visit(context, leaving)[1]
+        self.cluster.command("node drain", leaving.id, "--wait").check_returncode()
+        self.cluster.command("node remove", leaving.id).check_returncode()
+        wait_until(lambda: not any(visit(context, it, session)[0] for it in staying), "its tickets to end")
+        wait_until(lambda: all(resumes(context, a, b) for a in staying for b in staying), "new shared keys")
+        self.assertEqual([visit(context, it, session)[0] for it in staying], [False] * 3)

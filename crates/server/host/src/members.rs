@@ -126,6 +126,11 @@ impl Host {
         }
     }
 
+    /// How many removals this node has heard of.
+    pub fn removals(&self) -> usize {
+        self.0.roster.removed().len()
+    }
+
     fn change_nodes(&self, change: impl FnOnce(&mut Vec<NodeId>)) {
         let mut shared = self.0.nodes.write();
         let mut nodes = shared.to_vec();

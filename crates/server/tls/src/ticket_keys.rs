@@ -77,6 +77,16 @@ impl TicketKeys {
         }
     }
 
+    /// The few bytes after the last key of a list, which [`Self::merge`] ignores.
+    pub fn rest_of(list: &[u8]) -> &[u8] {
+        list.as_chunks::<LISTED_BYTES>().1
+    }
+
+    /// For when somebody has them who must not. No earlier ticket opens after this.
+    pub fn forget_all(&self) {
+        self.0.lock().clear();
+    }
+
     pub(crate) fn seal(&self, session: &[u8]) -> Option<Vec<u8>> {
         let keys = self.live();
         let spread = keys.iter().find(|key| key.age() >= SPREADING_TIME);
