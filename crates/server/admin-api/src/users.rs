@@ -208,10 +208,11 @@ pub(super) async fn delete(
     let result = edit_by_name(&admin, &operator, address.parse()?, Change::DeleteAccount).await;
     // An earlier try may have deleted it without hearing so.
     if let Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) = result {
-        admin.events.erase(&match result {
+        let first_address = match result {
             Ok(ref first_address) => first_address.clone(),
             Err(_) => admin.first_address(&address.parse()?).await?,
-        });
+        };
+        _ = admin.events.erase(&first_address).await;
     }
     result.map(|_| StatusCode::NO_CONTENT)
 }

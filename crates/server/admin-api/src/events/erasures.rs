@@ -1,25 +1,32 @@
-//! Has every node erase a deleted account's events. The node that took the deletion keeps the order,
-//! in its data folder, until each has done so.
+//! Has every node erase a deleted account's events. The node that took the deletion and two others
+//! keep the order in their data folders, until each has done so.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use candor_mail::Address;
 use candor_process::files::replace_private;
+use candor_process::small_file;
 use candor_replica::NodeId;
-use futures_util::future::join_all;
+use futures_util::future::{FutureExt, join_all, ready};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
 
-use super::{Events, Question};
+use super::{ANSWER_TIMEOUT, Events, Question};
 
 const FILE: &str = "erasures";
 const ERASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The answer to a deletion waits so long for disks that hang.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const OTHER_KEEPERS: usize = 2;
+/// So neither one lost disk loses an order, nor one slow disk delays the answer.
+const SAVES_BEFORE_ANSWER: usize = 2;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 const ACCOUNTS_AT_ONCE: usize = 1000;
 /// Beyond this the oldest orders go, and a node that is down keeps those events until they expire.
@@ -31,33 +38,96 @@ pub(super) struct Owed {
     orders: Mutex<BTreeMap<Timestamp, Order>>,
     to_send: Notify,
     to_save: Notify,
+    /// Each is told whether the next save worked.
+    awaiting_save: Mutex<Vec<oneshot::Sender<bool>>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Order {
+pub(super) struct Order {
     account: String,
     nodes: BTreeSet<NodeId>,
 }
 
-impl Events {
-    pub(crate) fn erase(&self, account: &Address) {
-        if !self.host.keeps_events() {
-            return;
+fn age(time: Timestamp) -> Duration {
+    (Timestamp::now().duration_since(time).try_into()).unwrap_or_default()
+}
+
+impl Owed {
+    /// Returns whether it is on this node's disk. If not, it is kept and obeyed all the same.
+    pub async fn keep(&self, deleted_at: Timestamp, order: Order) -> bool {
+        let (sender, is_saved) = oneshot::channel();
+        {
+            // Another node's clock may be ahead, and the next owner's events must stay.
+            let (mut orders, mut time) = (self.orders.lock(), deleted_at.min(Timestamp::now()));
+            while orders.contains_key(&time) {
+                time += Duration::from_nanos(1);
+            }
+            orders.insert(time, order);
+            if orders.len() > MAX_ORDERS {
+                orders.pop_first();
+            }
+            let mut awaiting = self.awaiting_save.lock();
+            awaiting.retain(|it| !it.is_closed());
+            awaiting.push(sender);
         }
+        self.to_send.notify_one();
+        self.to_save.notify_one();
+        timeout(SAVE_TIMEOUT, is_saved).await == Ok(Ok(true))
+    }
+
+    /// How long ago the account was last deleted, if some node has yet to erase its events.
+    pub fn age_for(&self, account: &str) -> Option<Duration> {
+        let orders = self.orders.lock();
+        Some(age(*orders.iter().rfind(|it| it.1.account == account)?.0))
+    }
+}
+
+impl Events {
+    /// The task ends once the order would outlast the loss of a node, or that has failed.
+    pub(crate) fn erase(&self, account: &Address) -> JoinHandle<()> {
         let order = Order {
             account: account.to_string(),
             nodes: self.host.nodes().iter().copied().collect(),
         };
-        let (mut orders, mut time) = (self.erasures.orders.lock(), Timestamp::now());
-        while orders.contains_key(&time) {
-            time += Duration::from_nanos(1);
+        tokio::spawn(self.clone().spread_order(Timestamp::now(), order))
+    }
+
+    async fn spread_order(self, time: Timestamp, order: Order) {
+        if !self.host.keeps_events() {
+            return;
         }
-        orders.insert(time, order);
-        if orders.len() > MAX_ORDERS {
-            orders.pop_first();
+        let (me, mut others) = (self.host.me(), self.nodes_up());
+        others.retain(|&it| it != me);
+        others.sort_by_key(|&it| (self.host.is_suspect(it), it < me, it));
+        let question = Question::KeepErasure(time, order.clone());
+        let ask = async |node| self.ask(node, &question, SAVE_TIMEOUT).await == Some(true);
+        let saves = others
+            .into_iter()
+            .take(OTHER_KEEPERS)
+            .map(|it| ask(it).boxed());
+        let saves = FuturesUnordered::from_iter(saves);
+        saves.push(self.erasures.keep(time, order.clone()).boxed());
+        let saved = saves
+            .filter(|&it| ready(it))
+            .take(SAVES_BEFORE_ANSWER)
+            .count()
+            .boxed();
+        if saved.await < SAVES_BEFORE_ANSWER {
+            tracing::warn!(
+                account = order.account,
+                "the order to erase a deleted account's events is not on two disks yet; the nodes go on trying"
+            );
         }
-        self.erasures.to_send.notify_one();
-        self.erasures.to_save.notify_one();
+    }
+
+    /// When the account was last deleted, if some node has yet to erase its events.
+    pub(super) async fn owed_erasure(&self, account: &Address) -> Option<Timestamp> {
+        let (question, asked_at) = (Question::OwedErasure(account.to_string()), Timestamp::now());
+        let (ages, _) =
+            (self.ask_each::<Option<Duration>>(&self.nodes_up(), question, ANSWER_TIMEOUT)).await;
+        asked_at
+            .checked_sub(ages.into_iter().filter_map(|it| it.1).min()?)
+            .ok()
     }
 
     /// The file has a loop of its own, since the disk may hang.
@@ -87,12 +157,6 @@ impl Events {
         if !self.host.knows_members() || (is_member && !self.host.is_up(node)) {
             return;
         }
-        let age = |time| {
-            Timestamp::now()
-                .duration_since(time)
-                .try_into()
-                .unwrap_or_default()
-        };
         let (times, accounts): (Vec<_>, Vec<_>) = (self.erasures.orders.lock().iter())
             .filter(|(_, order)| order.nodes.contains(&node))
             .take(ACCOUNTS_AT_ONCE)
@@ -119,24 +183,42 @@ impl Events {
     }
 
     async fn keep_in_file(&self, file: PathBuf) {
-        let path = file.clone();
-        if let Ok(Ok(text)) = spawn_blocking(|| std::fs::read(path)).await {
-            match serde_json::from_slice(&text) {
-                Ok(mut saved) => self.erasures.orders.lock().append(&mut saved),
-                Err(error) => {
-                    tracing::warn!(%error, "{} is damaged, so some deleted accounts' events stay until they expire", file.display())
-                }
-            }
-            self.erasures.to_send.notify_one();
-        }
+        let mut is_read = false;
         loop {
-            self.erasures.to_save.notified().await;
-            let (path, orders) = (file.clone(), self.erasures.orders.lock().clone());
-            let save = move || replace_private(&path, &serde_json::to_string(&orders)?);
-            if !matches!(spawn_blocking(save).await, Ok(Ok(()))) {
-                self.erasures.to_save.notify_one();
+            // A file that could not be read must not be overwritten.
+            is_read = is_read || self.read_orders(&file).await;
+            if is_read {
+                self.erasures.to_save.notified().await;
             }
-            sleep(ROUND_PAUSE).await;
+            let awaiting = std::mem::take(&mut *self.erasures.awaiting_save.lock());
+            let is_saved = is_read && self.save_orders(&file).await;
+            awaiting.into_iter().for_each(|it| _ = it.send(is_saved));
+            if !is_saved {
+                self.erasures.to_save.notify_one();
+                sleep(ROUND_PAUSE).await;
+            }
         }
+    }
+
+    async fn read_orders(&self, file: &Path) -> bool {
+        let path = file.to_owned();
+        let Ok(Ok(text)) = spawn_blocking(move || small_file::read(&path)).await else {
+            return false;
+        };
+        match text.map(|it| serde_json::from_slice(&it)) {
+            None => {}
+            Some(Ok(mut saved)) => self.erasures.orders.lock().append(&mut saved),
+            Some(Err(error)) => {
+                tracing::warn!(%error, "{} is damaged; two other nodes were given each of its orders", file.display())
+            }
+        }
+        self.erasures.to_send.notify_one();
+        true
+    }
+
+    async fn save_orders(&self, file: &Path) -> bool {
+        let (path, orders) = (file.to_owned(), self.erasures.orders.lock().clone());
+        let save = move || replace_private(&path, &serde_json::to_string(&orders)?);
+        matches!(spawn_blocking(save).await, Ok(Ok(())))
     }
 }

@@ -1,5 +1,7 @@
 //! One account's events, from all nodes.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use candor_events::{KINDS, format_time};
@@ -7,6 +9,7 @@ use candor_mail::Address;
 use candor_recorder::EventTimes;
 use candor_recorder::history::{Extract, Search};
 use candor_replica::NodeId;
+use futures_util::future::join_all;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -16,7 +19,7 @@ use crate::{ApiError, Shared};
 
 pub const DEFAULT_LIMIT: usize = 100;
 pub const MAX_LIMIT: usize = 1000;
-const NAME_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+pub(crate) const NAME_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// The `action` of an account's deletion.
 pub(crate) const DELETION: &str = "Delete an account";
 
@@ -49,7 +52,7 @@ pub(crate) async fn of_cluster(
     State(admin): Shared,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<EventPage>, ApiError> {
-    Ok(Json(admin.events.search(query.checked(None)?).await))
+    Ok(Json(admin.events.search(query.checked(None)?, None).await))
 }
 
 pub(crate) async fn of_account(
@@ -57,12 +60,20 @@ pub(crate) async fn of_account(
     Path(address): Path<String>,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<EventPage>, ApiError> {
-    let name = address.parse()?;
+    let name: Address = address.parse()?;
     // The history must also be there while the account's database is not.
     let address = tokio::time::timeout(NAME_LOOKUP_TIMEOUT, admin.first_address(&name)).await;
     let address = address.ok().and_then(Result::ok);
     let name_unresolved = address.is_none();
-    let search = query.checked(Some(address.unwrap_or(name)))?;
+    let address = address.unwrap_or(name.clone());
+    let search = query.checked(Some(address.clone()))?;
+    // A request that could not look the new name up has left its event under that.
+    let wants_admin = search.event.as_deref().is_none_or(|it| it == "admin");
+    let by_new_name = (name != address && wants_admin).then(|| Search {
+        account: Some(name.to_string()),
+        event: Some("admin".into()),
+        ..search.clone()
+    });
     let deletions = Search {
         account: search.account.clone(),
         event: Some("admin".into()),
@@ -70,15 +81,16 @@ pub(crate) async fn of_account(
         limit: DEFAULT_LIMIT,
         ..Search::default()
     };
-    let (mut page, deletions) =
-        tokio::join!(admin.events.search(search), admin.events.search(deletions));
-    // A node that was down may not have erased them yet.
-    if let Some(deletion) = deletions
-        .events
-        .iter()
+    let (mut page, deletions, owed) = tokio::join!(
+        admin.events.search(search, by_new_name),
+        admin.events.search(deletions, None),
+        admin.events.owed_erasure(&address),
+    );
+    let recorded = (deletions.events.iter())
         .find(|it| it["outcome"] == "ok" && it["action"] == DELETION)
-        && let Ok(deleted) = Timestamp::deserialize(&deletion["time"])
-    {
+        .and_then(|it| Timestamp::deserialize(&it["time"]).ok());
+    // A node that was down may not have erased them yet.
+    if let Some(deleted) = recorded.max(owed) {
         page.events.retain(|it| {
             it["event"] == "admin"
                 || EventTimes::deserialize(it).is_ok_and(|it| !it.began_by(deleted))
@@ -115,14 +127,19 @@ impl HistoryQuery {
 }
 
 impl Events {
-    async fn search(&self, search: Search) -> EventPage {
+    /// One page of what either search finds.
+    async fn search(&self, search: Search, second: Option<Search>) -> EventPage {
         let (limit, nodes) = (search.limit, self.host.nodes());
-        let (extracts, unanswered) = self
-            .ask_each::<Extract>(&nodes, Question::History(search), ANSWER_TIMEOUT)
-            .await;
+        let ask = |it| self.ask_each::<Extract>(&nodes, Question::History(it), ANSWER_TIMEOUT);
+        let answers = join_all([search].into_iter().chain(second).map(ask)).await;
+        let (mut extracts, unanswered): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
+        // Each node's losses count once.
+        for (_, again) in extracts.iter_mut().skip(1).flatten() {
+            (again.garbled, again.dropped) = (0, 0);
+        }
         EventPage {
-            unanswered,
-            ..merge(extracts.into_iter().map(|it| it.1), limit)
+            unanswered: Vec::from_iter(BTreeSet::from_iter(unanswered.concat())),
+            ..merge(extracts.into_iter().flatten().map(|it| it.1), limit)
         }
     }
 }

@@ -56,6 +56,9 @@ enum Question {
     SaveRevocations(Vec<String>),
     Revocations,
     Troubles,
+    /// With when the account was deleted.
+    KeepErasure(Timestamp, erasures::Order),
+    OwedErasure(String),
     AddedDatabases,
     Records(Vec<DatabaseId>),
 }
@@ -97,6 +100,10 @@ impl Events {
                 self.on_disk(move || history.erase(&accounts)).await?;
                 serde_json::to_vec(&())
             }
+            Question::KeepErasure(time, order) => {
+                serde_json::to_vec(&self.erasures.keep(time, order).await)
+            }
+            Question::OwedErasure(account) => serde_json::to_vec(&self.erasures.age_for(&account)),
             Question::Timings => {
                 let all = Operation::ALL
                     .iter()
