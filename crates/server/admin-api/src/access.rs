@@ -78,6 +78,10 @@ pub(super) async fn add(
     body: Bytes,
 ) -> Result<(StatusCode, Json<MadeAppPassword>), ApiError> {
     let NewAppPassword { name } = parse_body(&body)?;
+    if matches!(name.as_str(), "." | "..") {
+        let why = "an app password cannot be named `.` or `..`, since no URL could revoke it";
+        return Err(ApiError::BadRequest(why.into()));
+    }
     let (password, digest) = app_password::generate();
     let new = AppPassword {
         name,

@@ -16,6 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
+use super::routes::note_further_account;
 use super::{Admin, ApiError, Shared};
 
 pub(super) const MAX_BYTES: usize = 16 << 20;
@@ -120,7 +121,10 @@ impl Wanted<'_> {
                 from: stored,
                 to: hash.clone(),
             },
-            Verdict::Wrong => Change::SetPassword { hash: hash.clone() },
+            Verdict::Wrong => {
+                note_further_account(address);
+                Change::SetPassword { hash: hash.clone() }
+            }
         };
         admin.change(address, change).await?;
         Ok(hash)

@@ -1,5 +1,8 @@
 //! Tokens with a name and a role. Their hashes are part of the `Membership`, so every node saves them,
 //! and a coordinator that was restored gets the revocations back.
+//!
+//! From level 5 on a hash is stored after the *seal* of the operator's token that made it, and counts
+//! only while the configs have that token. So whoever stole it keeps nothing once it is replaced.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +10,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use candor_cluster::{NamedToken, Orders};
+use candor_cluster::{Membership, NamedToken, Orders};
 use candor_config::{OPERATOR, new_token, token_hash};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -18,6 +21,7 @@ use crate::{Admin, ApiError, Shared};
 
 pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
 const TOKENS_LEVEL: u64 = 4;
+const SEALS_LEVEL: u64 = 5;
 const PREFIX: &str = "candor_";
 const MIN_SECRET_DIGITS: usize = 32;
 const MAX_NAME_BYTES: usize = 64;
@@ -55,19 +59,20 @@ pub struct LastRecheck {
 
 impl Admin {
     pub(crate) async fn holder_of(&self, token: &str, needed: Role) -> Result<Holder, ApiError> {
+        let (holder, is_unrevoked) = self.last_known_holder(token, needed).await?;
+        is_unrevoked.map(|()| holder)
+    }
+
+    /// With a refusal if the token may have been revoked since, and so must not be obeyed.
+    pub(crate) async fn last_known_holder(
+        &self,
+        token: &str,
+        needed: Role,
+    ) -> Result<(Holder, Result<(), ApiError>), ApiError> {
+        let surely = |name, role| Ok((Holder { name, role }, Ok(())));
         match self.overseer.holder_of(token).await {
-            Some(OPERATOR) => {
-                return Ok(Holder {
-                    name: "the operator".into(),
-                    role: Role::Operator,
-                });
-            }
-            Some(node) => {
-                return Ok(Holder {
-                    name: format!("node {node}"),
-                    role: Role::Admin,
-                });
-            }
+            Some(OPERATOR) => return surely("the operator".into(), Role::Operator),
+            Some(node) => return surely(format!("node {node}"), Role::Admin),
             None if token.starts_with(PREFIX) => {}
             None => return Err(ApiError::BadToken),
         }
@@ -75,12 +80,20 @@ impl Admin {
         let is_looking = needed == Role::ReadOnly;
         let is_current =
             (!is_looking || self.coordinator.is_reachable()) && self.recheck_tokens().await;
-        let known = self.overseer.named_token(&token_hash(OPERATOR, token).1);
+        let (hash, seals) = (
+            token_hash(OPERATOR, token).1,
+            self.overseer.operator_seals(),
+        );
+        let mut keys = seals
+            .iter()
+            .map(|it| sealed(it, &hash))
+            .chain([hash.clone()]);
+        let known = keys.find_map(|it| self.overseer.named_token(&it));
         let NamedToken { name, role, .. } = known.ok_or(ApiError::BadToken)?;
         let role = role_named(&role).ok_or(ApiError::BadToken)?;
         match is_current || is_looking {
-            true => Ok(Holder { name, role }),
-            false => Err(ApiError::TokenUnchecked),
+            true => surely(name, role),
+            false => Ok((Holder { name, role }, Err(ApiError::TokenUnchecked))),
         }
     }
 
@@ -118,6 +131,21 @@ pub(crate) fn without_secret(path: &str) -> &str {
     }
 }
 
+/// As long as a plain hash, so that as many fit in the record.
+fn sealed(seal: &str, hash: &str) -> String {
+    format!("{seal}_{}", &hash[seal.len() + 1..])
+}
+
+/// Those that are not revoked, and have not ended with the operator's token.
+fn valid<'a>(members: &'a Membership, seals: &[String]) -> impl Iterator<Item = &'a NamedToken> {
+    let counts = |key: &str| {
+        key.split_once('_')
+            .is_none_or(|(seal, _)| seals.iter().any(|it| it == seal))
+    };
+    (members.named_tokens.iter())
+        .filter_map(move |(key, token)| token.as_ref().filter(|_| counts(key)))
+}
+
 fn role_named(name: &str) -> Option<Role> {
     ROLES.into_iter().find(|it| it.name() == name)
 }
@@ -133,14 +161,8 @@ pub(crate) async fn list(State(admin): Shared) -> Result<Json<Tokens>, ApiError>
     admin
         .overseer
         .learn(&admin.coordinator.orders().await?.members);
-    let mut tokens = Vec::from_iter(
-        admin
-            .overseer
-            .membership()
-            .named_tokens
-            .into_values()
-            .flatten(),
-    );
+    let (members, seals) = (admin.overseer.membership(), admin.overseer.operator_seals());
+    let mut tokens = Vec::from_iter(valid(&members, &seals).cloned());
     tokens.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(Json(Tokens { tokens }))
 }
@@ -170,7 +192,10 @@ pub(crate) async fn add(
         format!("{PREFIX}{}", new_token()),
         admin.overseer.membership(),
     );
-    let hash = token_hash(OPERATOR, &token).1;
+    let (hash, seals) = (
+        token_hash(OPERATOR, &token).1,
+        admin.overseer.operator_seals(),
+    );
     let new = NamedToken {
         name,
         role,
@@ -178,8 +203,15 @@ pub(crate) async fn add(
     };
     let insert = |orders: &mut Orders| {
         orders.recall(&known);
-        let tokens = &mut orders.members.named_tokens;
-        if tokens.contains_key(&hash) {
+        let key = match seals.first() {
+            Some(seal) if orders.levels.cluster >= SEALS_LEVEL => sealed(seal, &hash),
+            _ => hash.clone(),
+        };
+        let members = &mut orders.members;
+        if [&key, &hash]
+            .iter()
+            .any(|it| members.named_tokens.contains_key(*it))
+        {
             return Ok(());
         }
         if orders.levels.cluster < TOKENS_LEVEL {
@@ -187,15 +219,17 @@ pub(crate) async fn add(
                 "older nodes would not know the token; run `candor upgrade finish` first".into(),
             )?;
         }
-        if tokens.values().flatten().any(|it| it.name == new.name) {
+        if valid(members, &seals).any(|it| it.name == new.name) {
             return Err(ApiError::TokenExists(new.name.clone()));
         }
-        if tokens.values().flatten().count() >= MAX_TOKENS || tokens.len() >= MAX_TOKENS_EVER {
+        if valid(members, &seals).count() >= MAX_TOKENS
+            || members.named_tokens.len() >= MAX_TOKENS_EVER
+        {
             refuse(format!(
                 "a cluster has at most {MAX_TOKENS} tokens, and {MAX_TOKENS_EVER} with the revoked ones"
             ))?;
         }
-        tokens.insert(hash.clone(), Some(new.clone()));
+        members.named_tokens.insert(key, Some(new.clone()));
         Ok(())
     };
     admin

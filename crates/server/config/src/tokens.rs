@@ -49,6 +49,17 @@ impl Cluster {
         (self.valid_tokens(&Membership::default())).contains(&token_hash(OPERATOR, token))
     }
 
+    /// A short name for the operator's token, which is of no help in guessing it. There is one, unless
+    /// `token_hashes` was edited by hand.
+    pub fn operator_seals(&self) -> Vec<String> {
+        let key = blake3::derive_key("candor operator seal 1", &self.keys.storage_secret);
+        let seal = |it: &TokenHash| {
+            hex::encode(&blake3::keyed_hash(&key, it.1.as_bytes()).as_bytes()[..8])
+        };
+        let all = self.valid_tokens(&Membership::default());
+        all.iter().filter(|it| it.0 == OPERATOR).map(seal).collect()
+    }
+
     /// The config has the last word on the nodes that it lists. But a token that was given in place
     /// of a listed one counts as long as that does.
     pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {

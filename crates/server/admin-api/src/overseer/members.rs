@@ -67,6 +67,10 @@ impl Overseer {
         self.0.cluster.valid_tokens(&self.0.membership.borrow())
     }
 
+    pub fn operator_seals(&self) -> Vec<String> {
+        self.0.cluster.operator_seals()
+    }
+
     /// Only hashes are compared, so the time that it takes tells nothing of a token.
     pub async fn holder_of(&self, token: &str) -> Option<NodeId> {
         let TokenHash(_, hash) = token_hash(OPERATOR, token);

@@ -14,10 +14,12 @@ use candor_events::timings::{self, Operation};
 use candor_events::{Client, Event, EventId, Kind, Outcome, clipped};
 use candor_mail::Address;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::sender::Sender;
 use super::{About, Role};
 use crate::connection::Operator;
+use crate::events::history::NAME_LOOKUP_TIMEOUT;
 use crate::{Admin, ApiError};
 
 const TRANSFER_EVENT_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,16 +43,26 @@ pub(crate) struct Holder {
 #[derive(Clone)]
 pub(crate) struct Subject(pub Address);
 
-/// An account's first address, and its name.
-type NotedAccount = Arc<OnceLock<(Address, Address)>>;
+#[derive(Default)]
+struct NotedAccounts {
+    /// Its first address, and its name.
+    account: OnceLock<(Address, Address)>,
+    /// Each gets an event of its own.
+    further: Mutex<Vec<Address>>,
+}
 
 tokio::task_local! {
-    static NOTED_ACCOUNT: NotedAccount;
+    static NOTED_ACCOUNTS: Arc<NotedAccounts>;
 }
 
 /// Makes this request's event that account's, even if the client leaves before the answer.
 pub(crate) fn note_account(first_address: &Address, name: &Address) {
-    _ = NOTED_ACCOUNT.try_with(|it| it.set((first_address.clone(), name.clone())));
+    _ = NOTED_ACCOUNTS.try_with(|it| it.account.set((first_address.clone(), name.clone())));
+}
+
+/// For a request that changes several accounts: puts its event into this one's history too.
+pub(crate) fn note_further_account(first_address: &Address) {
+    _ = NOTED_ACCOUNTS.try_with(|it| it.further.lock().push(first_address.clone()));
 }
 
 pub(super) struct Guard {
@@ -79,7 +91,7 @@ pub(super) async fn check(
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => token.to_owned(),
         _ => return Err(ApiError::BadToken),
     };
-    let holder = guard.admin.holder_of(&token, about.role).await?;
+    let (holder, is_unrevoked) = guard.admin.last_known_holder(&token, about.role).await?;
     let connection = request.extensions().get::<Operator>().cloned();
     let connection = connection.expect("`serve` gives each request its client");
     let parts = request
@@ -97,10 +109,10 @@ pub(super) async fn check(
         token: holder.name.clone(),
         status: None,
         transfer_call: None,
-        noted: NotedAccount::default(),
+        noted: Arc::default(),
     };
     let began = Instant::now();
-    let allowed = guard.check_role(&holder, action.account.as_ref());
+    let allowed = is_unrevoked.and_then(|()| guard.check_role(&holder, action.account.as_ref()));
     let response = match allowed.and_then(|()| guard.check_parameters(&request)) {
         Ok(()) => {
             request.extensions_mut().insert(holder);
@@ -116,7 +128,7 @@ pub(super) async fn check(
                     _ => sender.run(request, about.max_body_bytes, next).await,
                 }
             };
-            (NOTED_ACCOUNT.scope(action.noted.clone(), work).await).into_response()
+            (NOTED_ACCOUNTS.scope(action.noted.clone(), work).await).into_response()
         }
         Err(error) => error.into_response(),
     };
@@ -126,6 +138,14 @@ pub(super) async fn check(
     action.transfer_call = response.extensions().get().copied();
     action.status = Some(response.status());
     timings::note(Operation::Admin, action.outcome(), began.elapsed());
+    // A refusal can come before the handler has found out whose name the address is.
+    if about.method != Method::GET
+        && action.outcome() == Outcome::Refused
+        && let (None, Some(name)) = (action.noted.account.get(), &action.account)
+    {
+        let lookup = timeout(NAME_LOOKUP_TIMEOUT, guard.admin.first_address(name));
+        _ = NOTED_ACCOUNTS.scope(action.noted.clone(), lookup).await;
+    }
     Ok(response)
 }
 
@@ -194,7 +214,7 @@ struct Action<'a> {
     token: String,
     status: Option<StatusCode>,
     transfer_call: Option<TransferCall>,
-    noted: NotedAccount,
+    noted: Arc<NotedAccounts>,
 }
 
 impl Action<'_> {
@@ -215,23 +235,27 @@ impl Drop for Action<'_> {
         if about.method == Method::GET || self.transfer_call.is_some_and(is_repeat) {
             return;
         }
-        if let Some((first_address, name)) = self.noted.get() {
+        if let Some((first_address, name)) = self.noted.account.get() {
             self.account = Some(first_address.clone());
             self.client.account_name = (name != first_address).then(|| name.as_str().into());
         }
-        candor_events::record(Event {
-            id: EventId::draw(),
-            account: self.account.as_ref().map(Address::as_str),
-            client: &self.client,
-            outcome: self.outcome(),
-            reason: None,
-            kind: Kind::Admin {
-                action: about.summary,
-                method: about.method.as_str(),
-                path: &self.path,
-                status: self.status.map(|it| it.as_u16()),
-                token: &self.token,
-            },
-        });
+        let record = |account: Option<&Address>| {
+            candor_events::record(Event {
+                id: EventId::draw(),
+                account: account.map(Address::as_str),
+                client: &self.client,
+                outcome: self.outcome(),
+                reason: None,
+                kind: Kind::Admin {
+                    action: about.summary,
+                    method: about.method.as_str(),
+                    path: &self.path,
+                    status: self.status.map(|it| it.as_u16()),
+                    token: &self.token,
+                },
+            })
+        };
+        record(self.account.as_ref());
+        self.noted.further.lock().iter().map(Some).for_each(record);
     }
 }

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::Admin;
-pub(crate) use guard::{Holder, Subject, TransferCall, note_account};
+pub(crate) use guard::{Holder, Subject, TransferCall, note_account, note_further_account};
 pub(crate) use signature::Encoded;
 use signature::Signature;
 
