@@ -40,8 +40,8 @@ class Verdicts(LoginCase):
         for error in (-HOUR, HOUR):
             clock.jump_wall(error)
             now = int(time.time())
-            verdicts = [self.verdict(exp=now - 600), self.verdict(nbf=now), self.verdict(nbf=now + 600, exp=now + 2 * HOUR)]
-            self.assertEqual(verdicts, [WRONG, "OK", WRONG], error)
+            times = [{"exp": now - 600}, {"nbf": now}, {"nbf": now + 600, "exp": now + 2 * HOUR}]
+            self.assertEqual([self.verdict(**it) for it in times], [WRONG, "OK", WRONG], error)
 
     def test_a_suspended_accounts_token_is_in_its_history(self):
         self.take_tokens()
