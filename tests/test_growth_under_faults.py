@@ -72,6 +72,7 @@ class Growth(Upsets, Steps, FaultCase):
             self.load.spawn(self.pipeline, node, user)
         self.run_load(1)
         self.old_level = self.upgrade()["level"]
+        self.new_level = self.old_level + 1
         self.finish()
         self.upset_each_way()
         wait_until(lambda: not self.upgrade()["databases_converting"], "the conversion")

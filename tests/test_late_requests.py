@@ -60,6 +60,18 @@ class Abandoned(RolesCase):
             sleeper.admin(*request)
         self.assertFalse([now for now, then in zip(state(), before, strict=True) if now == then])
 
+    def test_a_close_behind_further_input_is_seen(self):
+        self.start(databases=1, users=1).wait_healthy()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        sleeper = self.cluster.others(active)[0]
+        sleeper.pause()
+        with connect(sleeper.entry["admin"], 10) as client:
+            client.sendall(head("DELETE", f"/v1/users/{ANN}", f"Bearer {sleeper.token}", 0) + b"\r\n")
+        active.lmtp().deliver(ANN, mail.message("later"))
+        sleeper.resume()
+        wait_until(lambda: "Delete an account" in sleeper.logged(), "the request to end")
+        self.assertEqual(len(active.imap(ANN).bodies()), 1)
+
 
 class Revoked(RolesCase):
     def test_every_route_refuses_a_body_that_comes_after_the_revocation(self):

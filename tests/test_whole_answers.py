@@ -80,6 +80,18 @@ class MissedNews(HostsCase):
 
             self.assertEqual(len(wait_until(succeeds, command).splitlines()), lines)
 
+    def test_a_node_that_missed_added_nodes_does_not_pass_over_their_database(self):
+        first, _, asked = self.start_hosts(3)
+        self.cut_from_etcd(asked)
+        for _ in range(3):
+            host = self.cluster.network.add_host()
+            self.cluster.nodes.append(self.cluster.new_node(self.add(host), host))
+            self.cluster.nodes[-1].start()
+        wait_until(lambda: all(it["up"] for it in first.status()["nodes"]), first.status)
+        self.succeed("database grow", "--to", 2)
+        done = self.through(asked, "verify")
+        self.assertTrue(done.returncode or "database 1" in done.stdout, done)
+
 
 class Votes(HostsCase):
     def test_a_stop_is_called_safe_only_if_enough_nodes_can_vote_afterwards(self):

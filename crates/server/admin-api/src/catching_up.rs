@@ -15,12 +15,33 @@ use crate::{Admin, ApiError};
 
 /// For nodes that have just answered a survey.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+const GROWTH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Admin {
     /// Asks every node, and learns from them what this one has missed.
     pub(crate) async fn survey(&self, limit: Duration) -> Survey {
         let mut survey = Survey::take_within(self.host(), &self.host().nodes(), limit).await;
-        if let Some(node) = self.holder_of_unknown_database(&survey)
+        let mut informed = self.holder_of_unknown_database(&survey);
+        if !self.coordinator.is_reachable() {
+            let (known, mut most) = (self.host().nodes(), self.host().layout().database_count());
+            let heard = known
+                .iter()
+                .copied()
+                .filter(|&it| survey.report(it).is_some());
+            for (node, extent) in self
+                .events
+                .extents(&Vec::from_iter(heard), ANSWER_TIMEOUT)
+                .await
+            {
+                let unknown = extent.nodes.iter().filter(|it| !known.contains(it));
+                survey.unknown_nodes.extend(unknown);
+                if extent.databases > most {
+                    (informed, most) = (Some(node), extent.databases);
+                }
+            }
+            survey.most_databases = most;
+        }
+        if let Some(node) = informed
             && let Some(added_databases) = self.events.databases_of(node, ANSWER_TIMEOUT).await
         {
             self.learn_databases(&Membership {
@@ -57,7 +78,24 @@ impl Admin {
         let nodes = self.host().nodes();
         let silent = nodes.iter().filter(|&&it| survey.report(it).is_none());
         self.holder_of_unknown_database(survey).is_some()
-            || (!self.coordinator.is_reachable() && silent.count() >= COPIES)
+            || survey.most_databases > self.host().layout().database_count()
+            || (!self.coordinator.is_reachable()
+                && silent.count() + survey.unknown_nodes.len() >= COPIES)
+    }
+
+    /// Whether accounts may be passing between databases.
+    pub(crate) async fn may_be_growing(&self) -> bool {
+        if self.coordinator.is_reachable()
+            && let Ok(orders) = self.coordinator.orders().await
+        {
+            return orders.growing_to.is_some();
+        }
+        let extents = self
+            .events
+            .extents(&self.host().nodes(), GROWTH_ANSWER_TIMEOUT)
+            .await;
+        extents.iter().any(|(_, it)| it.is_growing)
+            || self.coordinator.seen_orders().borrow().growing_to.is_some()
     }
 
     fn holder_of_unknown_database(&self, survey: &Survey) -> Option<NodeId> {

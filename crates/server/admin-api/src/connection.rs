@@ -13,6 +13,8 @@ use candor_protocol::{Caller, Transport};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use socket2::{Socket, TcpKeepalive};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,7 +51,9 @@ impl Operator {
         let asked = Instant::now();
         for look in 0..MAX_LOOKS {
             let silence = candor_cluster::silence_of(&*self.0).unwrap_or_default();
-            if silence < max_silence.min(awake.saturating_add(asked.elapsed())) {
+            if self.has_hung_up() {
+                return false;
+            } else if silence < max_silence.min(awake.saturating_add(asked.elapsed())) {
                 return true;
             } else if look == 0 {
                 self.watch();
@@ -57,6 +61,12 @@ impl Operator {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         false
+    }
+
+    /// A closed socket's kernel still answers probes, and `hyper` sees no close behind unread input.
+    fn has_hung_up(&self) -> bool {
+        let mut watched = [PollFd::new(&*self.0, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) != Ok(0)
     }
 
     fn watch(&self) {

@@ -127,15 +127,8 @@ pub(super) async fn show(
 /// It reads every database's directory, and no mailbox.
 pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> {
     admin.require_retention_level()?;
-    let is_growing = || {
-        admin
-            .coordinator
-            .seen_orders()
-            .borrow()
-            .growing_to
-            .is_some()
-    };
-    let (host, was_growing, mut all) = (admin.host(), is_growing(), Holds::default());
+    let was_growing = admin.may_be_growing().await;
+    let (host, mut all) = (admin.host(), Holds::default());
     let databases = admin.all_databases().await?;
     let asking =
         stream::iter(databases.clone()).map(|id| async move { (id, holds_in(host, id).await) });
@@ -147,7 +140,8 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> 
         }
     }
     all.holds.sort_by(|a, b| a.address.cmp(&b.address));
-    all.is_growing = was_growing || is_growing();
+    all.is_growing =
+        was_growing || admin.may_be_growing().await || admin.all_databases().await? != databases;
     Ok(Json(all))
 }
 

@@ -59,6 +59,7 @@ enum Question {
     /// With when the account was deleted.
     KeepErasure(Timestamp, erasures::Order),
     OwedErasure(String),
+    Extent,
     AddedDatabases,
     Records(Vec<DatabaseId>),
 }
@@ -121,6 +122,7 @@ impl Events {
             }
             Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
+            Question::Extent => serde_json::to_vec(&self.own_extent()),
             Question::AddedDatabases => {
                 serde_json::to_vec(&self.overseer.membership().added_databases)
             }

@@ -3,7 +3,7 @@
 //! The copies are believed, not the coordinator: its record may name an active that has just died,
 //! and it may be down while mail flows.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -29,6 +29,9 @@ pub struct Survey {
     holders: HashMap<DatabaseId, Vec<NodeId>>,
     /// Those that this node has missed, as their actives know them.
     records: HashMap<DatabaseId, Assignment>,
+    /// What other nodes know of the cluster. They are asked only while this one lacks the coordinator.
+    pub(crate) unknown_nodes: BTreeSet<NodeId>,
+    pub(crate) most_databases: u32,
 }
 
 type Leader<'a> = (NodeId, &'a CopyStatus);
@@ -56,6 +59,8 @@ impl Survey {
             reports,
             holders,
             records: HashMap::new(),
+            unknown_nodes: BTreeSet::new(),
+            most_databases: 0,
         }
     }
 
