@@ -6,7 +6,7 @@
 
 **Cause.** A damaged tail counted as an empty one, and no audit read `tails/`.
 
-**Fix.** A damaged tail fails the restore, unless a sound one goes as far. So does one that has gone since the restore began. Audits read the tails.
+**Fix.** A damaged tail fails the restore, unless a sound one goes as far. So does a missing one, since each node's marks name its tails. Audits read the tails.
 
 **Cost.** A damaged tail cannot show that a failover has replaced it, so it needs `--accept-data-loss` until the log has passed its end.
 

@@ -1,6 +1,9 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
 mod anchors;
+mod leftovers;
+mod s3;
+mod slow_links;
 
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -12,23 +15,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    GetOptions, GetRange, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig,
+    GetOptions, GetRange, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::CredentialsFile;
 use crate::{ArchiveError, Flaw, Result, UnixMs};
 use anchors::is_missing;
+use slow_links::Link;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The uploader and repair have loops of their own around these.
 const S3_RETRIES: usize = 2;
-const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(50);
 /// Several times the largest that is written: the manifest of a database of 2 TB.
 const MAX_OBJECT_BYTES: u64 = 64 << 20;
 
@@ -55,6 +56,8 @@ struct Counters {
 pub struct Bucket {
     url: Arc<str>,
     store: Arc<dyn ObjectStore>,
+    large_uploads: Arc<dyn ObjectStore>,
+    link: Arc<Link>,
     folder: Option<Arc<PathBuf>>,
     counters: Arc<Counters>,
     /// See [`Self::anchored_by`].
@@ -93,27 +96,17 @@ impl Bucket {
         if name.is_empty() || !name.bytes().all(is_name) {
             return Err(bad());
         }
-        // It fails only if there is one already.
-        _ = Arc::unwrap_or_clone(candor_tls::provider()).install_default();
-        let retry = RetryConfig {
-            max_retries,
-            retry_timeout: S3_RETRY_TIMEOUT,
-            ..RetryConfig::default()
-        };
-        // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.
-        let mut s3 = AmazonS3Builder::from_env().with_allow_http(true);
-        if let Some(file) = CredentialsFile::from_env() {
-            s3 = s3.with_credentials(Arc::new(file));
-        }
-        // A bucket with Object Lock takes no object without a checksum.
-        let s3 = s3.with_checksum_algorithm(Checksum::SHA256);
-        let s3 = s3.with_bucket_name(name).with_retry(retry).build();
+        let s3 = s3::clients(name, max_retries);
         let s3 = s3.map_err(|error| ArchiveError::Unavailable {
             url: url.to_owned(),
             cause: error.to_string(),
         })?;
-        let store = PrefixStore::new(s3, under(prefix)?);
-        Ok(Self::new(url, Arc::new(store), None))
+        let prefix = under(prefix)?;
+        let [store, large_uploads] = s3.map(|it| Arc::new(PrefixStore::new(it, prefix.clone())));
+        Ok(Self {
+            large_uploads,
+            ..Self::new(url, store, None)
+        })
     }
 
     pub fn folder_of(url: &str) -> Option<PathBuf> {
@@ -124,6 +117,8 @@ impl Bucket {
     pub(crate) fn new(url: &str, store: Arc<dyn ObjectStore>, folder: Option<PathBuf>) -> Self {
         Self {
             url: url.into(),
+            large_uploads: store.clone(),
+            link: Arc::default(),
             store,
             folder: folder.map(Arc::new),
             counters: Arc::default(),
@@ -154,6 +149,14 @@ impl Bucket {
         &self,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<Option<T>> {
+        self.request_within(REQUEST_TIMEOUT, request).await
+    }
+
+    async fn request_within<T>(
+        &self,
+        limit: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>> {
         self.counters.requests.fetch_add(1, Ordering::Relaxed);
         let attempt = async {
             // A folder that has gone is not made again, nor taken for an empty archive.
@@ -167,9 +170,9 @@ impl Bucket {
                 Err(error) => Err(error.to_string()),
             }
         };
-        let outcome = tokio::time::timeout(REQUEST_TIMEOUT, attempt).await;
+        let outcome = tokio::time::timeout(limit, attempt).await;
         let outcome = outcome.unwrap_or_else(|_| Err("it does not answer".to_owned()));
-        outcome.map_err(|cause| self.failure(cause))
+        (outcome.inspect(|_| self.link.note_answer())).map_err(|cause| self.failure(cause))
     }
 
     fn failure(&self, cause: String) -> ArchiveError {
@@ -181,7 +184,7 @@ impl Bucket {
     /// The caller reads it back.
     pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
         let (path, length) = (Path::from(name), bytes.len() as u64);
-        let put = self.request(self.store.put(&path, bytes.into()));
+        let put = self.upload(&path, bytes);
         (put.await?).ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
         (self.counters.bytes_written).fetch_add(length, Ordering::Relaxed);
         Ok(())
@@ -199,7 +202,12 @@ impl Bucket {
                 return Ok(());
             }
         }
-        self.put(name, bytes, |_| false).await
+        // Unlike `put`, it deletes nothing: what a late request has put there is better than none.
+        self.write(name, bytes.clone()).await?;
+        match self.get(name).await? == bytes {
+            true => Ok(()),
+            false => Err(Flaw::Altered.of(name).into()),
+        }
     }
 
     /// Returns once the object has been read back right. Another uploader may have written the same
@@ -250,29 +258,26 @@ impl Bucket {
             range,
             ..GetOptions::default()
         };
-        let read = self.request(async {
-            let found = self.store.get_opts(&name.into(), options).await?;
-            match (found.range.clone(), found) {
-                (range, _) if range.end.saturating_sub(range.start) > MAX_OBJECT_BYTES => Ok(None),
-                (
-                    range,
-                    GetResult {
-                        payload: GetResultPayload::File(file, _),
-                        ..
-                    },
-                ) => {
-                    let read = tokio::task::spawn_blocking(move || read_up_to(file, range)).await?;
-                    let failed = |error: std::io::Error| object_store::Error::Generic {
-                        store: "LocalFileSystem",
-                        source: error.into(),
-                    };
-                    read.map(Some).map_err(failed)
-                }
-                (_, found) => found.bytes().await.map(Some),
+        let found = self
+            .request(self.store.get_opts(&name.into(), options))
+            .await?;
+        let GetResult { range, payload, .. } = found.ok_or_else(|| Flaw::Missing.of(name))?;
+        if range.end.saturating_sub(range.start) > MAX_OBJECT_BYTES {
+            return Err(Flaw::Altered.of(name).into());
+        }
+        let bytes = match payload {
+            GetResultPayload::File(file, _) => {
+                let read = tokio::task::spawn_blocking(move || read_up_to(file, range));
+                self.await_bytes(async { read.await? }).await?
             }
-        });
-        let bytes = read.await?.ok_or_else(|| Flaw::Missing.of(name))?;
-        let bytes = bytes.ok_or_else(|| Flaw::Altered.of(name))?;
+            GetResultPayload::Stream(mut body) => {
+                let mut pieces = Vec::new();
+                while let Some(piece) = self.await_bytes(body.try_next()).await? {
+                    pieces.push(piece);
+                }
+                pieces.concat().into()
+            }
+        };
         (self.counters.bytes_read).fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Ok(bytes)
     }

@@ -3,11 +3,11 @@
 //! An idle database uploads nothing, and neither does one whose uploads have stopped. So every few
 //! seconds each node saves *marks* for the databases that it uploads, all in one object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, LogPoint};
+use candor_store::{Epoch, LogPoint, Position};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -49,6 +49,17 @@ pub(crate) struct NodeMarks {
     #[serde(default)]
     pub place: String,
     marks: Vec<CompletenessMark>,
+    /// Earlier releases ignore these.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    tails: TailEnds,
+}
+
+/// For each database, the timeline and the end of the furthest log in doubt that has been uploaded.
+pub(crate) type TailEnds = BTreeMap<DatabaseId, (Epoch, Position)>;
+
+fn furthest(all: impl Iterator<Item = TailEnds>) -> TailEnds {
+    // Of equal keys the last stays.
+    BTreeSet::from_iter(all.flatten()).into_iter().collect()
 }
 
 type ReadMarks = std::result::Result<NodeMarks, Damaged>;
@@ -150,6 +161,8 @@ impl History {
         let last = self.last_saved().filter(|it| it.archive == archive);
         let serials = old.iter().map(|it| it.saved).chain(last);
         let serial = serials.map(|it| it.serial).max().unwrap_or(0) + 1;
+        let uploaded = self.0.tails.lock().get(&archive).cloned();
+        let tails = furthest(old.iter().map(|it| it.tails.clone()).chain(uploaded));
         let all = merged(old.into_iter().flat_map(|it| it.marks).chain(new.to_vec()));
         let newest = all
             .chunk_by(|one, next| one.database == next.database)
@@ -163,6 +176,7 @@ impl History {
                 claim,
                 place,
                 marks,
+                tails,
             },
             &self.seal(&object),
         );
@@ -185,15 +199,35 @@ impl History {
         &self,
         is_wanted: impl Fn(&CompletenessMark) -> bool,
     ) -> Result<Option<Vec<CompletenessMark>>> {
+        let wanted = |all: Vec<NodeMarks>| {
+            all.into_iter()
+                .flat_map(|it| it.marks)
+                .filter(is_wanted)
+                .collect()
+        };
+        Ok(self.current_marks().await?.map(wanted))
+    }
+
+    /// The next marks name it, so that a restore notices if it goes missing.
+    pub(crate) fn note_tail(&self, archive: u64, database: DatabaseId, end: (Epoch, Position)) {
+        (self.0.tails.lock().entry(archive).or_default()).insert(database, end);
+    }
+
+    pub(crate) async fn marked_tails(&self) -> Result<TailEnds> {
+        let all = self.current_marks().await?.into_iter().flatten();
+        Ok(furthest(all.map(|it| it.tails)))
+    }
+
+    async fn current_marks(&self) -> Result<Option<Vec<NodeMarks>>> {
         let (label, found) = (self.label().await?, self.all_marks().await?);
         if label.is_none() && found.is_empty() {
             return Ok(None);
         }
         // If the labels are lost, the marks still tell what the archive should have.
         let is_current = |it: &NodeMarks| label.is_none_or(|label| it.saved.archive == label.id);
-        let found = found.into_iter().flatten().filter(is_current);
-        let marks = found.flat_map(|it| it.marks);
-        Ok(Some(marks.filter(is_wanted).collect()))
+        Ok(Some(
+            found.into_iter().flatten().filter(is_current).collect(),
+        ))
     }
 
     pub(crate) async fn damaged_marks(&self) -> Result<Vec<Damaged>> {

@@ -2,7 +2,7 @@
 //! so it can never write over what it came from. It keeps the storage secret, which is what lets
 //! the two share an archive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use candor_disk::DatabaseId;
@@ -10,6 +10,7 @@ use candor_store::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::completeness::TailEnds;
 use crate::error::damage;
 use crate::format::Refusal;
 use crate::read::{Caches, RestoreBounds, Served, When};
@@ -43,6 +44,8 @@ pub(crate) struct Shared {
     /// Whose marks this process saves and from what place, and its last write of them.
     pub node: OnceLock<(u32, String)>,
     pub saved: watch::Sender<Option<Saved>>,
+    /// What this process has uploaded, by the archive's id.
+    pub tails: Mutex<BTreeMap<u64, TailEnds>>,
     pub saving_marks: tokio::sync::Mutex<()>,
     pub watched: tokio::sync::Mutex<Option<crate::twins::Watched>>,
 }
@@ -72,6 +75,7 @@ impl History {
             other_secrets: OnceLock::new(),
             node: OnceLock::new(),
             saved: watch::Sender::default(),
+            tails: Mutex::default(),
             saving_marks: Default::default(),
             watched: Default::default(),
         }))

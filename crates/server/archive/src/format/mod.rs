@@ -12,6 +12,7 @@
 //!                           /packs/<time>-<random>                pages, and parts of the index
 //!                           /damaged/<time>-<random>              a scrub found that pack damaged
 //!                           /clock                                only its date is read
+//!                           /scrubbed                             when it was last read back
 //! ```
 
 mod description;

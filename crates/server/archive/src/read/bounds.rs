@@ -75,13 +75,19 @@ impl History {
         at: UnixMs,
     ) -> Result<Vec<DatabaseId>> {
         // They tell of log that the archive lacks now, and that may be put back in time.
-        let marks = self.last_marks().await?;
+        let (marks, tails) = (self.last_marks().await?, self.marked_tails().await?);
         let find = async |id| Result::Ok((id, self.end_for(id, marks.get(&id), at).await?));
         let mut ends = stream::iter(databases)
             .map(find)
             .buffered(REQUESTS_IN_FLIGHT);
         let mut changed = Vec::new();
-        while let Some((id, end)) = ends.try_next().await? {
+        while let Some((id, mut end)) = ends.try_next().await? {
+            if let Some((end, &(timeline, tail))) = end.as_mut().zip(tails.get(&id))
+                && timeline == end.timeline
+                && tail > end.log
+            {
+                end.tail = end.tail.max(Some(tail));
+            }
             let pinned = &mut self.0.bounds.lock().ends;
             let before = match end {
                 Some(end) => pinned.insert(id, end),

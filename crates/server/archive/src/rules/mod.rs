@@ -9,8 +9,8 @@ mod times;
 
 pub(crate) use chain::Chain;
 pub(crate) use marks::Marks;
-pub(crate) use progress::Progress;
-pub(crate) use retention::anchors;
+pub(crate) use progress::{BACKLOG_BYTES, Progress};
+pub(crate) use retention::{anchors, is_overdue};
 #[cfg(test)]
 pub(crate) use stalls::Stall;
 pub use stalls::Timings;

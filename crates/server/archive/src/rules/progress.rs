@@ -11,7 +11,7 @@ use crate::{Settings, UnixMs};
 /// A set that lacks pages is taken again this soon, since their repair may have succeeded.
 const RETRY_HOLED_SET_AFTER: Duration = Duration::from_secs(600);
 /// This much log is uploaded at once, so that the ring does not overtake the archive.
-const DUE_BYTES: u64 = 4 << 20;
+pub(crate) const BACKLOG_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Progress {
@@ -102,7 +102,7 @@ impl Progress {
         applied > self.end
             && (awaited > self.end
                 || since_last >= settings.log_every
-                || applied - self.end >= DUE_BYTES)
+                || applied - self.end >= BACKLOG_BYTES)
     }
 
     pub fn is_set_due(&self, applied: Position, now: UnixMs, settings: &Settings) -> bool {

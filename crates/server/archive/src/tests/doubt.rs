@@ -81,3 +81,19 @@ async fn a_tail_that_is_damaged_or_goes_missing_fails_the_restore_and_its_rehear
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_was_lost_before_the_restore_began_is_known_from_the_marks() {
+    let mut rig = left_in_doubt().await;
+    rig.stop();
+    rig.history.save_marks(LABEL.id, &[]).await.unwrap();
+    let tail = rig.timeline().tails().await.unwrap()[0];
+    rig.replace(&rig.timeline().tail_object(tail), None).await;
+    let reader = rig.reader();
+    reader
+        .pin_ends(vec![DATABASE], UnixMs::LATEST)
+        .await
+        .unwrap();
+    let restore = reader.restore(IDENTITY, UnixMs::LATEST, false, config(IDENTITY), &[]);
+    assert!(restore.await.unwrap_err().to_string().contains("/tails/"));
+}

@@ -12,6 +12,7 @@ mod rig;
 mod rules;
 mod steps;
 mod times;
+mod upkeep;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -59,6 +59,8 @@ pub(super) struct State {
     pub last_change: UnixMs,
     /// Set while the log waits for the archive to answer.
     waiting_since: Option<Instant>,
+    /// What it waits for is a large upload, which takes long on a slow link.
+    pub is_sending_backlog: bool,
     /// When it last got an answer, good or bad.
     pub answered_at: Option<Instant>,
     /// Set while there is a session.
@@ -158,6 +160,7 @@ impl<C: LiveCopy> Archiver<C> {
             }
             let mut state = self.state.lock();
             (state.progress, state.is_outdated, state.waiting_since) = (None, false, None);
+            state.is_sending_backlog = false;
         }
     }
 
@@ -252,17 +255,24 @@ impl<C: LiveCopy> Archiver<C> {
 
     /// Whether the log has waited too long for the archive's answer.
     pub fn hangs(&self) -> bool {
-        (self.state.lock().waiting_since).is_some_and(|it| it.elapsed() > STUCK_AFTER)
+        let is_late =
+            (self.state.lock().waiting_since).is_some_and(|it| it.elapsed() > STUCK_AFTER);
+        is_late && !self.is_only_busy()
+    }
+
+    /// Another copy that sent the same log would only take away the link.
+    fn is_only_busy(&self) -> bool {
+        self.state.lock().is_sending_backlog && self.history.bucket().answers()
     }
 
     /// Whether this copy tries to upload the log, and gets nowhere.
     pub fn is_stuck(&self) -> bool {
-        let hangs = self.hangs();
+        let (hangs, is_only_busy) = (self.hangs(), self.is_only_busy());
         let state = self.state.lock();
         // A problem stays on record while there is no log to try again with.
         let is_retrying = state.waiting_since.is_some()
             || (state.answered_at).is_some_and(|it| it.elapsed() < RETRY_AFTER * 3 / 2);
-        hangs || (is_retrying && state.problems[Task::Log as usize].is_some())
+        hangs || (is_retrying && !is_only_busy && state.problems[Task::Log as usize].is_some())
     }
 
     async fn session(&self, timeline: &Timeline) -> Result<Infallible> {

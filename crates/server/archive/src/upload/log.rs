@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
 use super::{Archiver, LiveCopy};
 use crate::format::{Segment, SegmentName, shard_of};
-use crate::rules::{delays, is_clearly_after};
+use crate::rules::{BACKLOG_BYTES, delays, is_clearly_after};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
@@ -39,7 +39,10 @@ impl<C: LiveCopy> Archiver<C> {
             let (began, from) = (Instant::now(), progress.end);
             let uploaded =
                 self.upload_segment(timeline, from..applied.position, end, UnixMs::LATEST);
-            match self.watched(uploaded).await {
+            self.state.lock().is_sending_backlog = applied.position - from >= BACKLOG_BYTES;
+            let uploaded = self.watched(uploaded).await;
+            self.state.lock().is_sending_backlog = false;
+            match uploaded {
                 Ok((name, point)) => {
                     if name.has_changes() {
                         self.state.lock().last_change = name.time;

@@ -5,6 +5,7 @@
 
 mod archiver;
 mod foreign;
+mod future_times;
 mod joining;
 mod log;
 mod marking;

@@ -40,7 +40,7 @@ impl<C: LiveCopy> Archiver<C> {
         if uploaded == Some(end) {
             return Ok(end);
         }
-        self.history.check_label().await?;
+        let label = self.history.check_label().await?;
         if self.history.timelines(self.database).await?.first() != Some(&epoch) {
             return Err(ArchiveError::NotUploading);
         }
@@ -56,6 +56,7 @@ impl<C: LiveCopy> Archiver<C> {
         };
         let timeline = self.timeline(epoch);
         (timeline.put_segment_as(&timeline.tail_object(name), name, segment)).await?;
+        (self.history).note_tail(label.id, self.database, (epoch, end.position));
         Ok(end)
     }
 }

@@ -10,15 +10,19 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::archiver::{LOOK_EVERY, State, Task};
+use super::future_times::Reach;
 use super::{Archiver, LiveCopy, Pace};
-use crate::format::{SetKind, shard_of};
+use crate::error::damage;
+use crate::format::{SetKind, note, shard_of};
 use crate::read::Defects;
-use crate::rules::anchors;
+use crate::rules::{anchors, is_overdue};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
 
 const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// No upload takes this long.
+const LEFTOVER_AGE: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANCHORS_TRIED: usize = 8;
 /// For a session to begin, or for a page set to get past a problem.
 const VERIFY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,11 +36,14 @@ pub struct Verification {
 
 impl<C: LiveCopy> Archiver<C> {
     pub(super) async fn keep_up(&self, timeline: &Timeline) -> Result<Infallible> {
-        // Turns come by the calendar, so that restarts and failovers need not remember them, and at
-        // another moment for each database.
+        // Turns come by the calendar, and at another moment for each database.
         let spread = u64::from(self.database.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
-        let turn = |every: Duration| (UnixMs::now().0 + spread) / (every.as_millis() as u64).max(1);
-        let (mut pruned, mut scrubbed) = (None, turn(self.settings.scrub_every));
+        let turn_at = |time: UnixMs, every: Duration| {
+            time.0.saturating_add(spread) / (every.as_millis() as u64).max(1)
+        };
+        let (turn, mut pruned) = (|every| turn_at(UnixMs::now(), every), None);
+        // The next round reports any problem.
+        _ = self.correct_future_times(timeline, Reach::Recent).await;
         loop {
             sleep(CONFIRM_EVERY).await;
             let round = async {
@@ -45,15 +52,21 @@ impl<C: LiveCopy> Archiver<C> {
                     self.join(timeline).await?;
                     if let Some(agreed) = self.copy.rough_time() {
                         self.prune(timeline, agreed).await?;
+                        self.correct_future_times(timeline, Reach::All).await?;
+                        self.replace_overdue_packs(timeline).await?;
                         pruned = Some(turn(PRUNE_EVERY));
                     }
                 }
+                self.correct_future_times(timeline, Reach::Recent).await?;
                 if !self.confirm(timeline).await? {
                     return Ok(());
                 }
-                if scrubbed != turn(self.settings.scrub_every) {
+                let every = self.settings.scrub_every;
+                if (timeline.last_scrub().await?)
+                    .is_some_and(|it| turn_at(it, every) != turn(every))
+                {
                     self.scrub(timeline).await?;
-                    scrubbed = turn(self.settings.scrub_every);
+                    timeline.note_scrub(UnixMs::now()).await?;
                 }
                 Ok(())
             };
@@ -69,8 +82,25 @@ impl<C: LiveCopy> Archiver<C> {
         if let Err(error) = bucket.write(&newest, Bytes::from_static(b"\n")).await {
             newest = timeline.set_object(timeline.sets().await?.pop().ok_or(error)?);
         }
-        let now = bucket.written_at(&newest).await?.min(agreed);
-        timeline.prune(now.minus(self.settings.keep)).await
+        let now = bucket.written_at(&newest).await?;
+        timeline
+            .prune(now.min(agreed).minus(self.settings.keep))
+            .await?;
+        bucket
+            .remove_leftovers(&timeline.prefix, now.minus(LEFTOVER_AGE))
+            .await
+    }
+
+    /// An idle database takes no page set by itself.
+    async fn replace_overdue_packs(&self, timeline: &Timeline) -> Result<()> {
+        let cutoff = self.now().minus(self.settings.keep);
+        if let Some(set) = self.with_progress(|it| it.last_set)?
+            && let Some(manifest) = timeline.usable(timeline.manifest(set).await)?
+            && manifest.packs.values().any(|it| is_overdue(it, cutoff))
+        {
+            self.want_page_set();
+        }
+        Ok(())
     }
 
     /// Reads back all that the archive has of the database, and replaces what it can.
@@ -191,6 +221,26 @@ impl<C: LiveCopy> Archiver<C> {
 }
 
 impl Timeline {
+    fn scrub_note(&self) -> String {
+        format!("{}/scrubbed", self.prefix)
+    }
+
+    /// If none is on record, the time of the oldest page set.
+    async fn last_scrub(&self) -> Result<Option<UnixMs>> {
+        match damage(self.history.note(&self.scrub_note()).await)? {
+            Ok(time) => Ok(Some(time)),
+            Err(_) => Ok(self.sets().await?.first().map(|it| it.time)),
+        }
+    }
+
+    async fn note_scrub(&self, time: UnixMs) -> Result<()> {
+        let object = self.scrub_note();
+        (self
+            .bucket()
+            .write(&object, note::encode(&time, &self.seal(&object))))
+        .await
+    }
+
     /// Removes what no point since `cutoff` needs. See `rules::retention`.
     pub(crate) async fn prune(&self, cutoff: UnixMs) -> Result<()> {
         let packs = self.packs().await?;
@@ -222,9 +272,13 @@ impl Timeline {
         for &set in sets.iter().filter(|&&set| set < anchor) {
             bucket.delete(&self.set_object(set)).await?;
         }
-        for &name in packs.keys().filter(|name| name.time < cutoff) {
-            if needed.as_ref().is_some_and(|it| !it.contains(&name)) {
-                bucket.delete(&self.pack_object(name)).await?;
+        for &name in packs.keys() {
+            let object = self.pack_object(name);
+            // Its name may be from a clock that was ahead.
+            if needed.as_ref().is_some_and(|it| !it.contains(&name))
+                && (name.time < cutoff || bucket.written_at(&object).await? < cutoff)
+            {
+                bucket.delete(&object).await?;
             }
         }
         let packs = self.packs().await?;
@@ -277,6 +331,8 @@ impl Timeline {
         }
         self.delete_log(Position(u64::MAX)).await?;
         (self.bucket().delete(&format!("{}/clock", self.prefix))).await?;
+        self.bucket().delete(&self.scrub_note()).await?;
+        (self.bucket().remove_leftovers(&self.prefix, UnixMs::LATEST)).await?;
         for folder in ["/sets", "/packs", "/damaged", "/log", "/tails", ""] {
             (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
         }

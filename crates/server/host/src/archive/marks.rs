@@ -32,6 +32,18 @@ impl Host {
         let Some(label) = archive.history.ownership().label() else {
             return Err(ArchiveError::NotUploading);
         };
+        // An archive that was begun or resumed since the last hold was placed must know of holds too.
+        let has_had_holds = self
+            .0
+            .coordinator
+            .seen_orders()
+            .borrow()
+            .members
+            .has_had_holds;
+        if has_had_holds && *archive.holds_noted_in.lock() != Some(label.id) {
+            archive.history.note_legal_hold().await?;
+            *archive.holds_noted_in.lock() = Some(label.id);
+        }
         let archivers = archive.archivers.lock().clone();
         let marks = archivers.values().filter_map(|it| it.completeness());
         let marks = Vec::from_iter(marks.filter(|it| it.0 == label.id).map(|it| it.1));

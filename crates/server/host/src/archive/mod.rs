@@ -68,6 +68,8 @@ pub(crate) struct Archive {
     /// What this node has put in the coordinator, and when.
     recorded_ends: Mutex<BTreeMap<DatabaseId, (Instant, ArchivedEnd)>>,
     foreign_logs: Mutex<BTreeMap<DatabaseId, ForeignLog>>,
+    /// The id of the archive that this node has told of the cluster's legal holds.
+    holds_noted_in: Mutex<Option<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +130,7 @@ impl Host {
             reading_record: Default::default(),
             recorded_ends: Mutex::default(),
             foreign_logs: Mutex::default(),
+            holds_noted_in: Mutex::default(),
         });
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
