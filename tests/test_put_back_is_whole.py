@@ -1,6 +1,8 @@
 """`candor database put-back` returns what was lost and nothing that was deleted, or says what it has left."""
 
 import contextlib
+import time
+import unittest
 
 from harness import mail
 from harness.disk import BLOCK_BYTES
@@ -33,6 +35,38 @@ class PutBack(SetAsideCase):
         self.do("SELECT Work", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
         self.assertIn("1 left out as deleted", self.succeed("database put-back", 0))
         self.assertEqual((self.mail_in("INBOX"), self.mail_in("Work")), ([], [moved_twice, *lost]))
+
+    def test_a_later_message_with_the_same_uid_date_and_size_hides_no_lost_one(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        lost, later = b"Subject: one\r\n\r\n", b"Subject: two\r\n\r\n"
+
+        def append(message: bytes) -> None:
+            with contextlib.closing(self.cluster.living().imap(ANN)) as session:
+                session.ok('APPEND INBOX "01-Jan-2020 00:00:00 +0000"', message)
+
+        self.lose_and_force(lambda: append(lost))
+        # Messages record the second in which they came.
+        time.sleep(1)
+        append(later)
+        self.succeed("database put-back", 0)
+        self.assertEqual(self.mail_in("INBOX"), [later, lost])
+
+    @unittest.expectedFailure
+    def test_deleted_mail_stays_away_though_the_copy_had_moved_it(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.deliver(ANN, "unwanted")
+        self.do("CREATE Work")
+        self.lose_and_force(lambda: self.do("SELECT INBOX", "MOVE 1 Work"))
+        self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.succeed("database put-back", 0)
+        self.assertEqual(self.mail_in("Work"), [])
+
+    @unittest.expectedFailure
+    def test_undone_flags_are_named(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.deliver(ANN, "important")
+        self.lose_and_force(lambda: self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Flagged)"))
+        self.assertIn(f"{ANN}:", self.cluster.command("database put-back", 0).stdout)
 
     def test_a_hole_in_the_copys_log_is_a_problem(self) -> None:
         self.start(databases=1, users=1, cache_mib=64).wait_healthy()

@@ -1,7 +1,9 @@
 """`candor user restore` fills the account that was meant, and says what it leaves out."""
 
 import contextlib
+import json
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,7 +11,8 @@ from harness import mail
 from harness.archive import S3, ArchiveCase, moment
 from harness.cluster import PASSWORD, Cluster, address
 from harness.identity import Slapd
-from harness.system import wait_until
+from harness.sieve import ManageSieve
+from harness.system import connect, wait_until
 from test_accounts import WRONG
 from test_logins import login, set_auth
 
@@ -72,6 +75,32 @@ class Restore(RestoreCase):
         self.run_command("user quota", NAME, "1GiB")
         self.run_command("user restore", ANN, "--at", then)
         self.assertEqual(state(), expected)
+
+    def test_a_second_run_gives_the_whole_account_wherever_the_first_broke_off(self) -> None:
+        node = self.start(databases=1, users=1).living()
+        self.deliver([ANN], 3)
+        self.do(ANN, r"CREATE Bin (USE (\Trash))", "CREATE A/B", "SUBSCRIBE A/B", "SUBSCRIBE INBOX")
+        self.do(ANN, "SELECT INBOX", r"STORE 1 +FLAGS (\Seen $Work)", "COPY 1:2 A/B")
+        ManageSieve(node, ANN).install("keep;")
+        self.run_command("user rename", ANN, NAME)
+
+        def state() -> object:
+            with contextlib.closing(node.imap(NAME)) as session:
+                names = [session.ok(f'{verb} "" *').parsed(verb) for verb in ("LIST", "LSUB")]
+            return names, self.mailbox(NAME), ManageSieve(node, NAME).ok('GETSCRIPT "main"')
+
+        then, expected = moment(), state()
+        body = json.dumps({"at": then})
+        head = f"POST /v1/users/{ANN}/restore HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {node.token}\r\n"
+        for milliseconds in (0, 3, 10, 30, 100, 1000):
+            self.run_command("user delete", NAME)
+            with connect(node.entry["admin"], 60) as first_run:
+                first_run.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+                show = ("GET", f"/v1/users/{ANN}", f"Bearer {node.token}")
+                wait_until(lambda show=show: node.http(*show)[0] == 200, "the account", 60, pause=0.001)
+                time.sleep(milliseconds / 1000)
+            wait_until(lambda: self.cluster.command("user restore", ANN, "--at", then).returncode == 0, "a run", 60)
+            self.assertEqual(state(), expected, milliseconds)
 
     def test_a_legal_hold_that_does_not_return_is_named(self) -> None:
         self.start(users=1)

@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{FolderId, InternalDate, UidSet};
+use candor_mail::{Answer, FolderId, InternalDate, Query, Refusal, Uid, UidSet};
 
-use super::reader::{Inventory, Message, Places, Reader};
+use super::reader::{Inventory, Message, Places, Reader, unexpected};
 use super::{hidden, outbox};
 use crate::ApiError;
+
+const SAVE_DATES_LEVEL: u64 = 4;
 
 /// The account as it was, and as it is. Most messages have stayed in their places. Those are only
 /// noted as [`Inventory::shared`], unless one looks like a message that may have to be put back.
@@ -18,7 +20,7 @@ pub(super) async fn inventories(
     then: &mut Reader<'_>,
     now: &mut Reader<'_>,
 ) -> Result<(Inventory, Inventory), ApiError> {
-    let mut shared = shared_places(then, now).await?;
+    let (mut shared, reused) = shared_places(then, now).await?;
     let mut old = then.inventory(shared.clone()).await?;
     let mut doubted = BTreeSet::from_iter(old.messages.values().map(outline));
     // A list that cannot be read is reported when its turn comes, after the folders' mail is back.
@@ -38,12 +40,23 @@ pub(super) async fn inventories(
         drop(old);
         old = then.inventory(shared.clone()).await?;
     }
-    Ok((old, now.inventory(shared).await?))
+    let mut present = now.inventory(shared).await?;
+    (old.reused, present.reused) = (reused.clone(), reused);
+    Ok((old, present))
 }
 
-async fn shared_places(then: &mut Reader<'_>, now: &mut Reader<'_>) -> Result<Places, ApiError> {
+/// Also those that are [`Inventory::reused`].
+async fn shared_places(
+    then: &mut Reader<'_>,
+    now: &mut Reader<'_>,
+) -> Result<(Places, Places), ApiError> {
+    let checks_save_dates = then.timeline().await? != now.timeline().await?
+        && matches!(
+            now.ask(Query::Level).await?,
+            Answer::Level(SAVE_DATES_LEVEL..)
+        );
     let present = BTreeSet::from_iter(now.folders().await?.1.iter().map(|it| it.id.0));
-    let mut shared = Places::new();
+    let (mut shared, mut reused) = (Places::new(), Places::new());
     for folder in then.folders().await?.1 {
         let mut unread = UidSet::new();
         unread.insert_range(1..folder.uid_next.0);
@@ -51,16 +64,53 @@ async fn shared_places(then: &mut Reader<'_>, now: &mut Reader<'_>) -> Result<Pl
             let old = then.list_some(folder.id, &mut unread).await?;
             let old = BTreeMap::from_iter(old.iter().map(|it| (it.uid.0, outline(it))));
             let mut asked = UidSet::from_iter(old.keys().copied());
+            let mut alike = UidSet::new();
             while !asked.is_empty() {
                 let found = now.list_some(folder.id, &mut asked).await?;
                 let same = found
                     .iter()
                     .filter(|it| old.get(&it.uid.0) == Some(&outline(it)));
-                (shared.entry(folder.id.0).or_default()).extend(same.map(|it| it.uid.0));
+                alike.extend(same.map(|it| it.uid.0));
             }
+            if checks_save_dates {
+                let old = save_dates(then, folder.id, alike.clone()).await?;
+                for (uid, _) in old.difference(&save_dates(now, folder.id, alike.clone()).await?) {
+                    alike.remove(uid.0);
+                    reused.entry(folder.id.0).or_default().insert(uid.0);
+                }
+            }
+            *shared.entry(folder.id.0).or_default() |= alike;
         }
     }
-    Ok(shared)
+    Ok((shared, reused))
+}
+
+/// When each message came into its folder.
+async fn save_dates(
+    reader: &mut Reader<'_>,
+    folder: FolderId,
+    mut uids: UidSet,
+) -> Result<BTreeSet<(Uid, u64)>, ApiError> {
+    let mut all = BTreeSet::new();
+    while !uids.is_empty() {
+        let (dates, next) = match reader
+            .ask(Query::SaveDates {
+                folder,
+                uids: uids.clone(),
+            })
+            .await
+        {
+            Ok(Answer::SaveDates { dates, next }) => (dates, next),
+            // A migration had closed the folder.
+            Err(ApiError::Refused(Refusal::Unavailable)) if reader.is_frozen() => {
+                break;
+            }
+            other => return Err(other.err().unwrap_or_else(unexpected)),
+        };
+        all.extend(dates);
+        uids.remove_range(..next.map_or(u32::MAX, |it| it.0));
+    }
+    Ok(all)
 }
 
 pub(super) fn outline(message: &Message) -> (InternalDate, u64) {
@@ -70,7 +120,9 @@ pub(super) fn outline(message: &Message) -> (InternalDate, u64) {
 /// A forced activation may have given a UID to another message.
 pub(super) fn is_in(other: &Inventory, message: &Message) -> bool {
     let same_place = other.messages.get(&(message.folder.0, message.uid));
-    same_place.is_some_and(|found| outline(found) == outline(message))
+    let is_reused =
+        (other.reused.get(&message.folder.0)).is_some_and(|it| it.contains(message.uid.0));
+    !is_reused && same_place.is_some_and(|found| outline(found) == outline(message))
 }
 
 /// By folder, then by UID. `homes` has the present id of the folder into which each old one is restored.

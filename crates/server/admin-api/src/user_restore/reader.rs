@@ -50,6 +50,8 @@ pub(crate) struct Inventory {
     pub messages: Messages,
     /// Left out of `messages`, since the other side has the same there.
     pub shared: Places,
+    /// A forcing has given these out twice, so their messages may only look the same.
+    pub reused: Places,
 }
 
 /// UIDs by folder.
@@ -101,7 +103,7 @@ impl Reader<'_> {
         }
     }
 
-    fn is_frozen(&self) -> bool {
+    pub fn is_frozen(&self) -> bool {
         matches!(self, Self::Then(..) | Self::SetAside(..))
     }
 
@@ -146,6 +148,7 @@ impl Reader<'_> {
                     folders,
                     messages,
                     shared,
+                    reused: Places::new(),
                 });
             }
         }

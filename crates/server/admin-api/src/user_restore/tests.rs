@@ -39,6 +39,7 @@ fn inventory(name: &str, bytes: u64) -> Inventory {
         folders: vec![folder],
         messages: [((id.0, uid), message)].into(),
         shared: Places::new(),
+        reused: Places::new(),
     }
 }
 

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use candor_store::Position;
 
 use super::{Archiver, LiveCopy};
+use crate::Result;
 use crate::format::{SegmentName, SetName};
 use crate::timeline::Timeline;
-use crate::Result;
 
 /// A smaller error passes by itself.
 const MIN_ERROR: Duration = Duration::from_secs(600);
