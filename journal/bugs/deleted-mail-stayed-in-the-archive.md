@@ -6,7 +6,7 @@
 
 **Cause.** A pack stayed in use while half of it was live. No listing shows a folder's unfinished files.
 
-**Fix.** A pack that is older than `keep_days` and has an outdated page is replaced, also in an idle database. Pruning removes unfinished files that are a day old.
+**Fix.** A pack that is older than `keep_days` and has an outdated page is replaced, also in an idle database. Pruning removes unfinished files too.
 
 **Cost.** Up to one more upload of each database in every `keep_days`. Deleted mail may stay for about twice that time. Replacing such packs after a week would shorten that,
 but would about double the archive's size (calculated).

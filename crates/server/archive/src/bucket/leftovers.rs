@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use super::Bucket;
+use crate::format::{PackName, SegmentName};
 use crate::{Result, UnixMs};
 
 impl Bucket {
-    /// Removes what uploaders that died before `cutoff` have left under a prefix.
+    /// Removes the files that are older than `cutoff`, by their names or their dates.
     pub(crate) async fn remove_leftovers(&self, prefix: &str, cutoff: UnixMs) -> Result<()> {
-        let cutoff = SystemTime::UNIX_EPOCH + Duration::from_millis(cutoff.0);
         let mut folders = Vec::from_iter(self.folder.as_ref().map(|it| it.join(prefix)));
         while let Some(folder) = folders.pop() {
             let sweep = tokio::task::spawn_blocking(move || match sweep(&folder, cutoff) {
@@ -25,17 +25,24 @@ impl Bucket {
 }
 
 /// Returns the folders in it.
-fn sweep(folder: &Path, cutoff: SystemTime) -> io::Result<Vec<PathBuf>> {
+fn sweep(folder: &Path, cutoff: UnixMs) -> io::Result<Vec<PathBuf>> {
     let mut folders = Vec::new();
     for entry in std::fs::read_dir(folder)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
             folders.push(entry.path());
-        } else if entry.file_name().as_encoded_bytes().contains(&b'#')
-            && entry.metadata()?.modified()? < cutoff
+        } else if let Some((name, _)) = entry.file_name().to_string_lossy().split_once('#')
+            && (time_in(name).is_some_and(|it| it < cutoff)
+                || entry.metadata()?.modified()?
+                    < SystemTime::UNIX_EPOCH + Duration::from_millis(cutoff.0))
         {
             std::fs::remove_file(entry.path())?;
         }
     }
     Ok(folders)
+}
+
+fn time_in(name: &str) -> Option<UnixMs> {
+    let segment = SegmentName::parse(name).filter(SegmentName::has_changes);
+    (segment.map(|it| it.time)).or(PackName::parse(name).map(|it| it.time))
 }

@@ -21,8 +21,6 @@ use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
 
 const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
-/// No upload takes this long.
-const LEFTOVER_AGE: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANCHORS_TRIED: usize = 8;
 /// For a session to begin, or for a page set to get past a problem.
 const VERIFY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,13 +80,10 @@ impl<C: LiveCopy> Archiver<C> {
         if let Err(error) = bucket.write(&newest, Bytes::from_static(b"\n")).await {
             newest = timeline.set_object(timeline.sets().await?.pop().ok_or(error)?);
         }
-        let now = bucket.written_at(&newest).await?;
-        timeline
-            .prune(now.min(agreed).minus(self.settings.keep))
-            .await?;
-        bucket
-            .remove_leftovers(&timeline.prefix, now.minus(LEFTOVER_AGE))
-            .await
+        let now = bucket.written_at(&newest).await?.min(agreed);
+        let cutoff = now.minus(self.settings.keep);
+        timeline.prune(cutoff).await?;
+        bucket.remove_leftovers(&timeline.prefix, cutoff).await
     }
 
     /// An idle database takes no page set by itself.
