@@ -13,7 +13,7 @@ use crate::folder::marks::Mark;
 use crate::job::{Result, Time};
 use crate::schema::{Arrivals, FolderArrivals, FolderState, Listing, OldestArrivals, Watermark};
 use crate::schema::{keys, records};
-use crate::{Change, ExpirySweep, MAX_EXPIRED_AT_ONCE, Refusal, UidSet, Uses};
+use crate::{Change, ExpirySweep, MAX_EXPIRED_AT_ONCE, Refusal, Step, UidSet, Uses};
 use crate::{can_expire, canonical_name, precision_seconds};
 
 /// Twice what a folder needs while its rule stands.
@@ -41,15 +41,26 @@ fn has_passed((start, period): (u64, u64), now: u64) -> bool {
     start.saturating_add(period) < now
 }
 
+impl FolderArrivals {
+    fn is_of(&self, folder: &FolderState, uses: Uses) -> bool {
+        self.folder == folder.id
+            && self.transfer == folder.origin.map(|it| it.transfer)
+            && self.is_junk == (uses == Uses::JUNK)
+    }
+}
+
+/// Whether a folder that has mail can become Trash or Junk by this change.
+fn may_pass_use(change: &Change) -> bool {
+    match change {
+        Change::RenameFolder { .. } | Change::DeleteFolder { .. } | Change::SetUses { .. } => true,
+        Change::Transfer { step, .. } => matches!(step, Step::Delete { .. }),
+        _ => false,
+    }
+}
+
 impl Arrivals {
     fn take(&mut self, folder: &FolderState, uses: Uses) -> Vec<Watermark> {
-        let own = (
-            folder.id,
-            folder.origin.map(|it| it.transfer),
-            uses == Uses::JUNK,
-        );
-        let found =
-            (self.folders.iter_mut()).find(|it| (it.folder, it.transfer, it.is_junk) == own);
+        let found = self.folders.iter_mut().find(|it| it.is_of(folder, uses));
         found.map_or_else(Vec::new, |it| std::mem::take(&mut it.watermarks))
     }
 }
@@ -57,12 +68,35 @@ impl Arrivals {
 impl Mailbox<'_> {
     /// Before a change. If it may put mail in Trash or Junk, the next sweep will visit the account.
     pub fn invite_sweep(&self, pages: &mut dyn WritePages, change: &Change) -> Result<()> {
+        if may_pass_use(change) {
+            self.forget_lapsed_watermarks(pages)?;
+        }
         if self.has_noted_arrivals && self.may_gain_expiring_mail(pages, change)? {
             let mut listing = directory::require(pages, self.address)?;
             listing.oldest_arrivals = None;
             directory::put(pages, self.address, &listing)?;
         }
         Ok(())
+    }
+
+    /// A folder that has lost its use starts afresh if it gets that back, even if no sweep ran in between.
+    fn forget_lapsed_watermarks(&self, pages: &mut dyn WritePages) -> Result<()> {
+        let Some(tree) = self.tree else {
+            return Ok(());
+        };
+        let Some(Arrivals { mut folders }) = records::get(pages, tree, keys::ARRIVALS)? else {
+            return Ok(());
+        };
+        let (expiring, before) = (self.expiring_folders(pages)?, folders.len());
+        folders.retain(|it| {
+            expiring
+                .iter()
+                .any(|(_, uses, folder)| it.is_of(folder, *uses))
+        });
+        match folders.len() == before {
+            true => Ok(()),
+            false => records::put(pages, tree, keys::ARRIVALS, &Arrivals { folders }),
+        }
     }
 
     fn may_gain_expiring_mail(&self, pages: &mut dyn ReadPages, change: &Change) -> Result<bool> {
@@ -74,12 +108,8 @@ impl Mailbox<'_> {
             | Change::CopyAll { to: folder, .. }
             | Change::CopyEach { to: folder, .. } => vec![folder],
             Change::File { filings, .. } => filings.iter().map(|it| &it.folder).collect(),
-            // These can pass a use to another folder.
-            Change::RenameFolder { .. }
-            | Change::DeleteFolder { .. }
-            | Change::SetUses { .. }
-            | Change::Transfer { .. } => return Ok(true),
-            _ => return Ok(false),
+            Change::Transfer { .. } => return Ok(true),
+            other => return Ok(may_pass_use(other)),
         };
         for name in targets.into_iter().map(|it| canonical_name(it)) {
             let uses = self.named(pages, &name)?.map_or(Uses::NONE, |it| it.uses);
@@ -157,9 +187,10 @@ impl Mailbox<'_> {
         let found = (self.expiring_folders(pages)?.into_iter()).find(|it| it.0 == name);
         let uses = found.map_or(Uses::NONE, |it| it.1);
         let period = sweep.rule.seconds_for(uses);
-        // A migration's next pass refuses a folder that has changed here.
+        // A migration's next pass refuses a folder that has changed here. A skip that is due is no change.
+        let stored = Self { skips: 0, ..*self }.folder(pages, folder.id)?;
         let is_mirror =
-            (self.transferred(pages, &folder)?).is_some_and(|it| !it.is_cut_over && !it.is_changed);
+            (self.transferred(pages, &stored)?).is_some_and(|it| !it.is_cut_over && !it.is_changed);
         let Some(period) = period.filter(|_| !is_mirror) else {
             return Ok((folder, UidSet::new()));
         };
