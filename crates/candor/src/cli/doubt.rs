@@ -10,14 +10,30 @@ use super::client::Client;
 
 /// Without `databases`, all that are in doubt.
 pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result<()> {
-    let mut doubt = AccountsInDoubt::default();
-    if databases.is_empty() {
-        doubt = client.read(&["accounts-in-doubt"], &()).await?;
-        databases.extend(doubt.databases.iter().map(|id| id.0));
+    let mut doubt: AccountsInDoubt = match client.read(&["accounts-in-doubt"], &()).await {
+        // That list needs every database, and confirming one does not.
+        Err(error) if !databases.is_empty() => {
+            say(format_args!(
+                "the node's log will name any account that this suspends or holds: {error}"
+            ));
+            AccountsInDoubt::default()
+        }
+        listed => listed?,
+    };
+    match databases.is_empty() {
+        true => databases.extend(doubt.databases.iter().map(|id| id.0)),
+        false => doubt.unknown.clear(),
     }
     for id in databases {
         let path = ["databases", &id.to_string(), "confirm-accounts"];
         client.change(Method::POST, &path, &()).await?;
+        for undone in doubt.undone.iter().filter(|it| it.database.0 == id) {
+            let state = if undone.is_hold { "held" } else { "suspended" };
+            let (account, order) = (&undone.account, &undone.order);
+            say(format_args!(
+                "{account} is now {state}, since a forcing undid its {order}"
+            ));
+        }
         say(format_args!(
             "database {id} refuses mail for unknown addresses again"
         ));

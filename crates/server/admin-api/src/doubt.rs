@@ -5,30 +5,89 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Change, Operation, Query, Refusal};
+use candor_login::{Meaning, NamedAccount};
+use candor_mail::{AccessEdit, Change, Operation, Query, Refusal, RetentionChange};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{ApiError, Shared};
+use super::names::request_for;
+use super::{Admin, ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
-    \"try again\". Create the missing accounts, then run `candor database confirm-accounts --all`.";
+    \"try again\". Create the missing accounts, repeat any new password, \
+    suspension, deletion or hold that was undone, then run `candor database confirm-accounts --all`.";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct AccountsInDoubt {
     pub databases: Vec<DatabaseId>,
     /// Those that did not answer.
     pub unknown: Vec<DatabaseId>,
+    /// What a forcing has undone, as far as that is known.
+    #[serde(default)]
+    pub undone: Vec<UndoneOrder>,
+    /// Those that may lack further orders. All their logins wait.
+    #[serde(default)]
+    pub closed_to_logins: Vec<DatabaseId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UndoneOrder {
+    pub database: DatabaseId,
+    /// Its first address.
+    pub account: String,
+    /// In words, such as `new password`.
+    pub order: String,
+    /// Confirming places it again. After any other order, confirming suspends the account.
+    pub is_hold: bool,
+}
+
+impl UndoneOrder {
+    fn new(database: DatabaseId, note: SafeguardNote) -> Self {
+        Self {
+            database,
+            account: note.account,
+            is_hold: note.safeguard == Safeguard::LegalHold,
+            order: match note.safeguard {
+                Safeguard::NewPassword => "new password".into(),
+                Safeguard::RevokedAppPassword(name) => {
+                    format!("revocation of the app password {name:?}")
+                }
+                Safeguard::Suspension => "suspension".into(),
+                Safeguard::Deletion => "deletion".into(),
+                Safeguard::LegalHold => "legal hold".into(),
+            },
+        }
+    }
 }
 
 pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, ApiError> {
     let all = admin.all_databases().await?;
-    Ok(Json(ask(admin.host(), all, ANSWER_TIMEOUT).await))
+    let mut found = ask(admin.host(), all, ANSWER_TIMEOUT).await;
+    let look = async |id| {
+        (
+            id,
+            timeout(ANSWER_TIMEOUT, admin.host().undone_safeguards(id)).await,
+        )
+    };
+    for (id, undone) in join_all(found.databases.clone().into_iter().map(look)).await {
+        let Ok(Ok(undone)) = undone else {
+            found.closed_to_logins.push(id);
+            continue;
+        };
+        (found.closed_to_logins).extend((!undone.dropped.is_empty()).then_some(id));
+        for note in undone.notes {
+            if !matches!(lacking_account(&admin, id, &note).await, Ok(None)) {
+                found.undone.push(UndoneOrder::new(id, note));
+            }
+        }
+    }
+    Ok(Json(found))
 }
 
 pub(super) async fn ask(
@@ -55,10 +114,49 @@ pub(super) async fn confirm(
     State(admin): Shared,
     Path(id): Path<u32>,
 ) -> Result<StatusCode, ApiError> {
-    let (database, change) = (
-        admin.database(id)?,
-        Operation::Change(Change::ConfirmAccounts),
-    );
-    admin.host().ask_database(database, change).await?;
+    let (host, database) = (admin.host(), admin.database(id)?);
+    match (host.ask_database(database, Operation::Query(Query::AccountsConfirmed))).await {
+        Err(Refusal::AccountsInDoubt) => {}
+        answer => return Ok(answer.map(|_| StatusCode::NO_CONTENT)?),
+    }
+    let undone = host.undone_safeguards(database).await?;
+    for note in &undone.notes {
+        make_up_for(&admin, database, note).await?;
+    }
+    let forget = |noted: &mut Safeguards| noted.remove(&undone);
+    (admin.coordinator.change_safeguards(database, forget)).await?;
+    (host.ask_database(database, Operation::Change(Change::ConfirmAccounts))).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// `None` if the account is gone, has been added anew, or has moved to another database with the order.
+async fn lacking_account(
+    admin: &Admin,
+    database: DatabaseId,
+    note: &SafeguardNote,
+) -> Result<Option<NamedAccount>, ApiError> {
+    let Meaning::FirstAddress(account) = admin.meaning(&note.account.parse()?).await? else {
+        return Ok(None);
+    };
+    let lacks_it = !account.profile.incarnation.is_in_first_timeline()
+        && admin.host().database_of(&account.first_address) == database;
+    Ok(lacks_it.then_some(account))
+}
+
+/// A suspension stands in for every order that locked somebody out, since it destroys nothing.
+async fn make_up_for(
+    admin: &Admin,
+    database: DatabaseId,
+    note: &SafeguardNote,
+) -> Result<(), ApiError> {
+    let Some(account) = lacking_account(admin, database, note).await? else {
+        return Ok(());
+    };
+    let change = match note.safeguard {
+        Safeguard::LegalHold => Change::Retention(RetentionChange::PlaceHold),
+        _ => Change::EditAccess(AccessEdit::Suspend),
+    };
+    admin.host().call(request_for(&account, change)).await?;
+    tracing::warn!(account = note.account, order = ?note.safeguard, "made up for an order that a forcing undid");
+    Ok(())
 }

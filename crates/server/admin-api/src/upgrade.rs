@@ -10,12 +10,14 @@ use candor_mail::{Answer, Change, Operation, Query};
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::status::{DatabaseState, NodeStatus};
 use super::{Admin, ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const HEARING_TIMEOUT: Duration = Duration::from_secs(10);
+const HEARING_POLL_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 pub struct Upgrade {
@@ -71,7 +73,19 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
     };
     admin.coordinator.change_orders(raise).await?;
     ask_all(&admin, Operation::Change(Change::RaiseLevel { to: level })).await;
+    _ = timeout(HEARING_TIMEOUT, await_nodes(&admin, level)).await;
     Ok(Json(survey(&admin, level).await))
+}
+
+/// Until no node that answers is below the level, so that what the operator does next holds on all.
+async fn await_nodes(admin: &Admin, level: u64) {
+    let host = admin.host();
+    let hears = async |node| {
+        while host.report(node).await.is_some_and(|it| it.level < level) {
+            sleep(HEARING_POLL_PAUSE).await;
+        }
+    };
+    join_all(host.nodes().iter().copied().map(hears)).await;
 }
 
 fn refusal(nodes: &[NodeId], what: &str) -> ApiError {

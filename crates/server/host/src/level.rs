@@ -5,14 +5,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_cluster::{Build, CoordinatorError, Orders};
+use candor_mail::Refusal;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Host;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const FOUNDING_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const ASK_A_PEER_EVERY: Duration = Duration::from_secs(1);
+const FIRST_LEVEL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct KnownLevel {
@@ -38,6 +41,29 @@ impl Host {
     pub fn level_rises(&self) -> watch::Receiver<()> {
         self.0.level.rises.subscribe()
     }
+
+    /// A node that knows no level would answer as if no later feature were in use.
+    pub(crate) async fn await_level(&self) -> Result<(), Refusal> {
+        let mut rises = self.level_rises();
+        let heard = timeout(FIRST_LEVEL_TIMEOUT, rises.wait_for(|()| self.level() > 0));
+        heard.await.map(drop).or(Err(Refusal::Unavailable))
+    }
+}
+
+/// For a node that does not reach the coordinator. It asks one node after the other, while the level can still rise.
+async fn hear_from_peers(host: Host) {
+    let build = Build::this().level;
+    for turn in (host.me().0 as usize..).take_while(|_| host.level() < build) {
+        sleep(ASK_A_PEER_EVERY).await;
+        let mut peers = host.nodes().to_vec();
+        peers.retain(|&it| it != host.me() && host.is_up(it));
+        if let Some(place) = turn.checked_rem(peers.len())
+            && let Some(report) = host.report(peers[place]).await
+            && report.level <= build
+        {
+            host.0.level.learn(report.level);
+        }
+    }
 }
 
 /// Ends the node if the cluster has left its build behind.
@@ -45,6 +71,7 @@ pub(crate) async fn keep(host: Host) {
     let (coordinator, me, build) = (&host.0.coordinator, host.me(), Build::this().level);
     let (mut seen, mut fresh_starts) = (coordinator.seen_orders(), coordinator.fresh_starts());
     let mut first_level = 0;
+    tokio::spawn(hear_from_peers(host.clone()));
     host.0.roster.await_admission().await;
     loop {
         let mut reported = Ok(());

@@ -32,6 +32,7 @@ mod reach;
 mod relays;
 mod restoring;
 mod router;
+mod safeguards;
 mod set_aside;
 mod slots;
 mod space;

@@ -94,6 +94,9 @@ impl Host {
         request: &Request,
         caller: &mut impl Caller,
     ) -> Result<Reply, Refusal> {
+        if self.level() == 0 {
+            Box::pin(self.await_level()).await?;
+        }
         let completed = self.with_default_folders(request);
         let (request, mut detours) = (completed.as_deref().unwrap_or(request), 0);
         loop {
@@ -101,6 +104,12 @@ impl Host {
             let result = self.drive_call(database, request, false, caller).await;
             if matches!(result, Err(Refusal::Moved { .. })) && new_accounts(request).len() > 1 {
                 return result;
+            }
+            if let Ok(reply) = &result
+                && crate::safeguards::of(&request.operation).is_some()
+            {
+                // Boxed, or every call's future would have room for it.
+                Box::pin(self.note_safeguard(database, request, reply.committed)).await;
             }
             if let Some(result) = self.unless_moved(&request.account, database, result) {
                 return result;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use candor_host::Host;
 use candor_login::Master;
-use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
+use candor_mail::{Address, Incarnation, Operation, Query, Refusal, Reply, Request};
 use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
 
 pub use floor::Floor;
@@ -91,6 +91,14 @@ impl MailService for HostService {
 
     fn level(&self) -> u64 {
         self.host.level()
+    }
+
+    async fn require_no_undone_lockout(
+        &self,
+        account: &Address,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        Box::pin(self.host.require_no_undone_lockout(account, incarnation)).await
     }
 
     fn with_patience(&self, patience: Patience) -> Self {

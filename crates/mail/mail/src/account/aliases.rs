@@ -3,11 +3,11 @@
 use candor_store::{Epoch, PAGE_BYTES, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, disk_space, doubt, former};
+use crate::account::{directory, disk_space, doubt, former, name_changes};
 use crate::job::{Result, Stop};
 use crate::schema::{Listing, level, records};
 use crate::{ALIASES_LEVEL, AccountId, Address, AddressUse, Alias, Answer, NameEdit, Profile};
-use crate::{Refusal, Request};
+use crate::{NAME_FLOORS_LEVEL, Refusal, Request};
 
 impl Listing {
     pub fn into_use(self) -> AddressUse {
@@ -72,14 +72,32 @@ pub(crate) fn profile(
     })
 }
 
-pub(crate) fn edit(pages: &mut dyn WritePages, address: &Address, edit: &NameEdit) -> Result<()> {
-    if !level::allows(pages, ALIASES_LEVEL)? {
+pub(crate) fn edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: &NameEdit,
+    timeline: Epoch,
+) -> Result<Answer> {
+    let needed = match edit {
+        NameEdit::Retire { .. } | NameEdit::Renumber { .. } => NAME_FLOORS_LEVEL,
+        _ => ALIASES_LEVEL,
+    };
+    if !level::allows(pages, needed)? {
         return Err(Stop::invalid("run `candor upgrade finish` first"));
     }
-    let mut listing = match edit {
-        NameEdit::SwapAlias { from, to } => return swap(pages, address, from, to),
-        _ => directory::require(pages, address)?,
-    };
+    match edit {
+        NameEdit::SwapAlias { from, to } => swap(pages, address, from, to)?,
+        NameEdit::ExpectAliases | NameEdit::SetName { .. } => edit_naming(pages, address, edit)?,
+        &NameEdit::Retire { highest } => name_changes::retire(pages, address, highest, timeline)?,
+        &NameEdit::Renumber { above } => {
+            return name_changes::renumber(pages, address, above, timeline).map(Answer::Created);
+        }
+    }
+    Ok(Answer::Done)
+}
+
+fn edit_naming(pages: &mut dyn WritePages, address: &Address, edit: &NameEdit) -> Result<()> {
+    let mut listing = directory::require(pages, address)?;
     // A listing has room for a name or for those, but not for both.
     if matches!(edit, NameEdit::SetName { .. }) && !listing.default_folders.is_empty() {
         Mailbox::open(pages, address)?.store_default_folders(pages)?;

@@ -3,15 +3,15 @@
 //!
 //! Giving up a page of the directory raises the same doubt.
 //!
-//! That word lies among the receipts. If they are lost, a new timeline's doubt only returns.
+//! That word lies among the receipts. If they are lost, the doubt only returns.
 
-use candor_store::{Epoch, ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, Store, WritePages};
 
 use crate::account::{accounts, graveyard};
 use crate::job::{Result, Stop, Time};
 use crate::request::receipts::{CONFIRMED, TREE};
 use crate::schema::{Listing, records};
-use crate::{Answer, FolderId, Refusal};
+use crate::{Answer, CommitPoint, FolderId, Refusal, Reply};
 
 /// If the accounts are confirmed: those that were made since have a higher INBOX than this.
 fn confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<Option<FolderId>> {
@@ -62,4 +62,10 @@ pub(crate) fn unless_in_doubt(
         }
         other => other,
     }
+}
+
+pub(crate) fn missing_commits(store: &Store, commits: &[CommitPoint]) -> Reply {
+    let is_missing = |it: &CommitPoint| store.end_of_epoch(it.epoch) < Some(it.position);
+    let missing = commits.iter().copied().filter(is_missing).collect();
+    Reply::new(Answer::MissingCommits(missing), None)
 }

@@ -72,6 +72,33 @@ pub(crate) fn take_last_validity(
     Ok(last)
 }
 
+/// `None` if the address has had no earlier holder. Zero if the graveyard's count covers them all.
+pub(crate) fn highest_shown(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    timeline: Epoch,
+) -> Result<Option<u32>> {
+    let shown = |last: LastValidity| last.in_timeline(timeline).shown;
+    Ok(find(pages, address)?.map(|it| it.last_validity.map_or(0, shown)))
+}
+
+/// The address has been the name of an account that lies elsewhere.
+pub(crate) fn remember_name(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    highest: UidValidity,
+    timeline: Epoch,
+) -> Result<()> {
+    let mut former = find(pages, address)?.map_or_else(records::blank, Ok)?;
+    // Only that account's database knows which values it had from migrations.
+    former.spent.is_doubtful = true;
+    if let Some(last) = &mut former.last_validity {
+        *last = last.in_timeline(timeline);
+        last.shown = last.shown.max(highest.0);
+    }
+    put(pages, address, &former)
+}
+
 /// Before the account is deleted.
 pub(crate) fn remember(
     pages: &mut dyn WritePages,

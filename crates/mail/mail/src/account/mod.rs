@@ -11,6 +11,7 @@ pub(crate) mod graveyard;
 mod last_login;
 pub(crate) mod limits;
 pub(crate) mod mailbox;
+pub(crate) mod name_changes;
 pub(crate) mod returned_pages;
 pub(crate) mod scripts;
 pub(crate) mod sendings;

@@ -3,10 +3,12 @@
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Account, Address, FolderId, Incarnation};
+use super::{Access, Account, Address, FolderId, Incarnation, UidValidity};
 
 /// Nothing here is sent or stored below this level.
 pub const ALIASES_LEVEL: u64 = 4;
+/// From this level on, a name keeps a floor of UIDVALIDITYs when it changes hands.
+pub const NAME_FLOORS_LEVEL: u64 = 5;
 
 /// Tells apart the accounts that one address has had. It is the same in every database and timeline.
 ///
@@ -33,6 +35,11 @@ impl Incarnation {
 
     pub fn is_of_login(&self) -> bool {
         self.password_changes != ANY_PASSWORD_CHANGES
+    }
+
+    /// Then no forcing or restore can have undone a change of the account.
+    pub fn is_in_first_timeline(&self) -> bool {
+        self.timeline == self.created_in
     }
 
     pub fn account_id(&self) -> AccountId {
@@ -81,7 +88,16 @@ pub enum AddressUse {
     Alias(Alias),
 }
 
-/// Each is answered `Done`, or refused as `Invalid` if it finds something else than it expects.
+/// Upper bounds on the UIDVALIDITYs that apps may have seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownValidities {
+    /// Under the address as a login name, of accounts that have given it up.
+    pub by_earlier_holders: Option<UidValidity>,
+    /// Under any name, of the accounts that were created with the address, living or not.
+    pub by_any_account: UidValidity,
+}
+
+/// Each is answered `Done` unless it says otherwise, or refused as `Invalid` if it finds something else than it expects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NameEdit {
     /// For the account, before it gets an alias.
@@ -93,4 +109,9 @@ pub enum NameEdit {
     },
     /// For the account, if it is still at that version. Another name begins a new [`Incarnation`].
     SetName { name: Option<Address>, version: u32 },
+    /// For a name that is being given up: its later holders start above this. From level 5 on.
+    Retire { highest: UidValidity },
+    /// `Created`, with the number of folders that got a new UIDVALIDITY. For an account that is to take
+    /// such a name. Send it until that number is zero. From level 5 on.
+    Renumber { above: UidValidity },
 }

@@ -250,6 +250,7 @@ impl Change {
             | Self::CreateAccountsWith(..)
             | Self::Handover(..)
             | Self::EditNames(NameEdit::ExpectAliases)
+            | Self::EditNames(NameEdit::Retire { .. } | NameEdit::Renumber { .. })
             | Self::ConfirmAccounts
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }

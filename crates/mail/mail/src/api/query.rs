@@ -134,4 +134,8 @@ pub enum Query {
     EmailIds { folder: FolderId, uids: UidSet },
     /// `UidHistory`, even of a closed folder. From level 5 on.
     UidHistory { folder: FolderId },
+    /// `ShownValidities`. The address need have no account. From level 5 on.
+    ShownValidities,
+    /// `MissingCommits`: those of them that the database's log has given up. From level 5 on.
+    MissingCommits(Vec<CommitPoint>),
 }

@@ -129,6 +129,8 @@ pub enum Answer {
         next: Option<Uid>,
     },
     UidHistory(UidHistory),
+    ShownValidities(ShownValidities),
+    MissingCommits(Vec<CommitPoint>),
 }
 
 /// What has become of an account that existed at some time.

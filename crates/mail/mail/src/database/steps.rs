@@ -127,6 +127,10 @@ impl Database {
             return None;
         }
         attempt.awaits_commit = false;
+        if let crate::Query::MissingCommits(commits) = query {
+            let reply = crate::account::doubt::missing_commits(self.replica.store(), commits);
+            return Some(Ok(Stage::Answered(Ok(reply).into())));
+        }
         let (timeline, skips) = (attempt.time.timeline, attempt.time.skips);
         Some(self.replica.read(attempt.id, |pages| {
             let mut reply = request::query(

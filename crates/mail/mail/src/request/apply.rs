@@ -53,7 +53,7 @@ pub(super) fn apply(
         begin_at(pages, mailbox, task, Advance::default())
     };
     let expunge = |pages: &mut dyn WritePages, mailbox, plan| {
-        let start = Mailbox::start_of_expunge(&mailbox, pages, &plan)?;
+        let start = Mailbox::start_of_expunge(&mailbox, pages, &plan, now)?;
         begin_at(pages, mailbox, Task::Messages(plan), start)
     };
     match change {
@@ -81,7 +81,9 @@ pub(super) fn apply(
             aliases::check_deletion(pages, &call.request)?;
             accounts::delete(pages, address, now, is_quarantined)?
         }
-        Change::EditNames(edit) => aliases::edit(pages, address, edit)?,
+        Change::EditNames(edit) => {
+            return aliases::edit(pages, address, edit, now.timeline).map(Some);
+        }
         Change::ReviveAccount { was, locked } => {
             let revival = former::revive(pages, address, (*was, locked), now)?;
             return Ok(Some(Answer::Revival(revival)));
@@ -105,7 +107,7 @@ pub(super) fn apply(
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
             mailbox.store_default_folders(pages)?;
-            let start = mailbox.start_of_removal(pages, name)?;
+            let start = mailbox.start_of_removal(pages, name, now)?;
             let task = mailbox.begin_removal(pages, name)?;
             return begin_at(pages, mailbox, task, start);
         }

@@ -4,7 +4,7 @@ use candor_store::{Epoch, ReadPages};
 
 use super::replies::reply;
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, aliases, directory, doubt, scripts};
+use crate::account::{accounts, aliases, directory, doubt, name_changes, scripts};
 use crate::folder::marks::Mark;
 use crate::folder::{conversion, marks};
 use crate::job::{Result, Stop};
@@ -63,6 +63,9 @@ pub(crate) fn query(
         }
         &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
         &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
+        Query::ShownValidities => {
+            Answer::ShownValidities(name_changes::shown(pages, address, timeline)?)
+        }
         Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
             true => Answer::Done,
             false => return Err(Refusal::AccountsInDoubt.into()),
@@ -97,6 +100,9 @@ pub(crate) fn query(
             Answer::Slots(SlotReport::new(handover::table::read(pages)?, timeline, skips).into())
         }
         Query::Export(_) => return Err(Stop::invalid("only a running database exports")),
+        Query::MissingCommits(_) => {
+            return Err(Stop::invalid("only a running database knows its log"));
+        }
         Query::Level => Answer::Level(level::of(pages)?),
         Query::Converting => Answer::Converting(conversion::under_way(pages)?.is_some()),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,

@@ -1,17 +1,20 @@
 //! A held account destroys no mail. An entry that would go joins its [`hidden`](crate::transfer::hidden)
 //! mail instead, with its reference to the stored message, and none of that expires.
+//!
+//! A forcing or a restore may undo a hold. So until the accounts are confirmed, every account keeps its mail.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, disk_space, limits};
+use crate::account::{directory, disk_space, doubt, limits};
 use crate::folder::names;
 use crate::job::meter::WriteMeter;
 use crate::job::{Result, Stop, Time};
 use crate::message::{adjacent, flags, stored};
 use crate::schema::keys::NameList;
-use crate::schema::{Action, Advance, Entry, Hidden, LegalHold, Listing, Named, Plan, records};
+use crate::schema::{Action, Advance, Entry, Hidden, LegalHold, Listing, Named, Plan};
+use crate::schema::{level, records};
 use crate::transfer::expiry;
 use crate::{
     Address, Answer, FolderId, HiddenId, ModSeq, NewMessage, Uid, UidValidity, canonical_name,
@@ -73,9 +76,28 @@ pub(crate) fn release(pages: &mut dyn WritePages, address: &Address, now: Time) 
 
 /// A change that takes many steps decides once, as it begins, whether it keeps what it removes.
 impl Mailbox<'_> {
-    pub fn start_of_expunge(&self, pages: &mut dyn WritePages, plan: &Plan) -> Result<Advance> {
+    /// What it keeps only out of doubt is destroyed once that has ended, unless it is held by then.
+    fn decide_to_keep(&self, pages: &mut dyn WritePages, now: Time) -> Result<bool> {
+        if self.is_under_legal_hold {
+            return Ok(true);
+        }
+        let may_be_held = !doubt::are_confirmed(pages, now.timeline)?
+            && level::allows(pages, crate::RETENTION_LEVEL)?;
+        if may_be_held {
+            let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
+            expiry::schedule_at(pages, self.address, soon, now)?;
+        }
+        Ok(may_be_held)
+    }
+
+    pub fn start_of_expunge(
+        &self,
+        pages: &mut dyn WritePages,
+        plan: &Plan,
+        now: Time,
+    ) -> Result<Advance> {
         assert!(matches!(plan.action, Action::Expunge));
-        if !self.is_under_legal_hold || plan.uids.is_empty() {
+        if plan.uids.is_empty() || !self.decide_to_keep(pages, now)? {
             return Ok(Advance::default());
         }
         let name = self.name_of(pages, plan.folder)?;
@@ -83,10 +105,15 @@ impl Mailbox<'_> {
     }
 
     /// Before the folder loses its name.
-    pub fn start_of_removal(&self, pages: &mut dyn WritePages, name: &str) -> Result<Advance> {
+    pub fn start_of_removal(
+        &self,
+        pages: &mut dyn WritePages,
+        name: &str,
+        now: Time,
+    ) -> Result<Advance> {
         let name = canonical_name(name);
-        if self.is_under_legal_hold
-            && let Some(named) = self.named(pages, &name)?
+        if let Some(named) = self.named(pages, &name)?
+            && self.decide_to_keep(pages, now)?
         {
             let messages = self.folder(pages, named.id)?.messages;
             return keeping(pages, name, messages);

@@ -295,6 +295,77 @@ fn trash_that_is_renamed_to_junk_gets_a_whole_period() {
     );
 }
 
+#[test]
+fn a_folder_that_loses_its_use_and_gets_it_back_between_two_sweeps_gets_a_whole_period() {
+    let set_uses = |name: &str, uses| {
+        let name = name.into();
+        Change::SetUses { name, uses }
+    };
+    let ways = [
+        [rename("Trash", "Keep"), rename("Keep", "Trash")],
+        [rename("Trash", "Junk"), rename("Junk", "Trash")],
+        [set_uses("Trash", Uses::SENT), set_uses("Trash", Uses::NONE)],
+        [set_uses("Bin", Uses::TRASH), delete_folder("Bin")],
+    ];
+    for way in ways {
+        let mut lone = Lone::with_folders(&[("Trash", Uses::NONE), ("Bin", Uses::NONE)]);
+        lone.sweep_after(0);
+        for change in way.clone() {
+            lone.pass_days(100);
+            lone.must(ANN, change);
+        }
+        let lost = [0, 10, 1].map(|days| lone.sweep_after(days).len());
+        assert_eq!(lost, [0, 0, 1], "{way:?}");
+    }
+}
+
+#[test]
+fn renaming_another_folder_puts_no_expiry_off() {
+    let mut lone = Lone::with_folders(&[("Trash", Uses::NONE), ("Work", Uses::NONE)]);
+    assert_eq!([0, 10].map(|days| lone.sweep_after(days).len()), [0, 0]);
+    lone.must(ANN, rename("Work", "Play"));
+    assert_eq!(lone.sweep_after(1), ["Trash"]);
+}
+
+#[test]
+fn a_migrated_folder_waits_for_the_cut_over_after_a_restart_of_all_nodes_too() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.skips = 1;
+    lone.transfer("Trash", KEPT);
+    assert_eq!([0, 100].map(|days| lone.sweep_after(days).len()), [0, 0]);
+    lone.begin(SECOND, "Trash", KEPT).unwrap();
+}
+
+#[test]
+fn what_is_deleted_after_a_forcing_is_kept_until_the_operator_has_said_who_is_held() {
+    for is_held_again in [false, true] {
+        let mut lone = Lone::with_folders(&[(INBOX, Uses::NONE), ("Work", Uses::NONE)]);
+        lone.lead_in(Epoch(1_710_000_000));
+        let inbox = lone.open(ANN, INBOX).folder.id;
+        lone.expunge(ANN, inbox, set(EVERY));
+        lone.must(ANN, delete_folder("Work"));
+        lone.pass_days(100);
+        assert_eq!(lone.all_hidden(ANN).len(), 2);
+        if is_held_again {
+            lone.must(ANN, hold());
+        }
+        lone.must(ANN, Change::ConfirmAccounts);
+        lone.pass_days(1);
+        assert_eq!(lone.all_hidden(ANN).len(), 2 * usize::from(is_held_again));
+    }
+}
+
+#[test]
+fn hidden_mail_that_falls_due_after_a_forcing_waits_for_the_operator() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    for change in hiding(inbox, message(10)) {
+        lone.must(ANN, change);
+    }
+    lone.lead_in(Epoch(1_710_000_000));
+    lone.pass_days(100);
+    assert_eq!(lone.all_hidden(ANN).len(), 1);
+}
+
 /// An earlier release's `user unhide` asks for all that is listed.
 #[test]
 fn kept_mail_returns_to_no_folder() {

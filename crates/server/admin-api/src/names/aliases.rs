@@ -134,8 +134,6 @@ pub(crate) async fn delete(
             return Err(NameError::taken(&address, &owner).into());
         }
     };
-    admin
-        .swap_alias(&operator, &address, Some(alias), None)
-        .await?;
+    admin.remove_alias(&operator, &address, alias).await?;
     Ok(StatusCode::NO_CONTENT)
 }

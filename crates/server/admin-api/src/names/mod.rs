@@ -6,10 +6,12 @@
 pub mod aliases;
 pub mod listing;
 pub mod rename;
+mod validities;
 
 use axum::http::StatusCode;
 use candor_login::{Meaning, NamedAccount};
-use candor_mail::{ALIASES_LEVEL, Address, Alias, Change, NameEdit, Operation, Refusal, Request};
+use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Change, NameEdit, Operation};
+use candor_mail::{Refusal, Request};
 use candor_protocol::MailService;
 
 use crate::connection::Operator;
@@ -19,6 +21,8 @@ use crate::{Admin, ApiError};
 pub enum NameError {
     #[error("older nodes know no aliases or renames; run `candor upgrade finish` first")]
     UpgradeUnfinished,
+    #[error("{0} has been a login name, and can change hands only after `candor upgrade finish`")]
+    ChangesHandsTooEarly(Address),
     #[error("there is no account {0}")]
     NoAccount(Address),
     #[error("{0} is no alias")]
@@ -107,10 +111,14 @@ impl Admin {
         operator: &Operator,
         request: Request,
     ) -> Result<(), Refusal> {
+        self.ask_for(operator, request).await.map(drop)
+    }
+
+    async fn ask_for(&self, operator: &Operator, request: Request) -> Result<Answer, Refusal> {
         match self.service.call_for(request, &mut operator.clone()).await {
             // Only since the account was read.
             Err(Refusal::PasswordChanged | Refusal::Suspended) => Err(Refusal::Unavailable),
-            result => result.map(drop),
+            result => result.map(|it| it.answer),
         }
     }
 
@@ -119,8 +127,8 @@ impl Admin {
         operator: &Operator,
         account: &NamedAccount,
         edit: NameEdit,
-    ) -> Result<(), Refusal> {
-        self.send_for(operator, request_for(account, Change::EditNames(edit)))
+    ) -> Result<Answer, Refusal> {
+        self.ask_for(operator, request_for(account, Change::EditNames(edit)))
             .await
     }
 
@@ -138,6 +146,16 @@ impl Admin {
             watch: None,
         };
         self.send_for(operator, request).await
+    }
+
+    async fn remove_alias(
+        &self,
+        operator: &Operator,
+        address: &Address,
+        alias: Alias,
+    ) -> Result<(), ApiError> {
+        self.retire_name(address, &alias).await?;
+        Ok((self.swap_alias(operator, address, Some(alias), None)).await?)
     }
 
     /// Makes the address lead to the account. False if it did so already.
@@ -168,6 +186,9 @@ impl Admin {
             Meaning::Orphan { alias, .. } => (Some(alias), true),
         };
         check_plain(address)?;
+        if let Some(orphan) = old.as_ref().filter(|_| is_new) {
+            self.retire_name(address, orphan).await?;
+        }
         if !account.profile.naming.has_aliases {
             self.edit_naming(operator, account, NameEdit::ExpectAliases)
                 .await?;
@@ -195,9 +216,7 @@ impl Admin {
             Meaning::Orphan {
                 alias,
                 is_in_doubt: false,
-            } => Ok(self
-                .swap_alias(operator, address, Some(alias), None)
-                .await?),
+            } => self.remove_alias(operator, address, alias).await,
             Meaning::Orphan { alias, .. } => {
                 let (alias, account) = (address.clone(), alias.account);
                 Err(NameError::IsAlias { alias, account }.into())

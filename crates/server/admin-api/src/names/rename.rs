@@ -62,9 +62,13 @@ impl Admin {
                 return Err(NameError::IsMaster(master.clone()).into());
             }
             self.point(operator, to, account, Some(version)).await?;
+            if account.name() != to {
+                self.outrank_earlier_holders(operator, account, to).await?;
+            }
         }
         let edit = NameEdit::SetName { name, version };
-        Ok(self.edit_naming(operator, account, edit).await?)
+        self.edit_naming(operator, account, edit).await?;
+        Ok(())
     }
 
     /// For an address that a call has found to have no account: the one that has been renamed to it.
@@ -79,7 +83,7 @@ impl Admin {
 
     /// The alias at that address, if a rename has ever claimed it. Its account may be gone.
     pub(crate) async fn claimed_alias(&self, name: &Address) -> Result<Option<Alias>, Refusal> {
-        if self.host().level() < ALIASES_LEVEL {
+        if !self.service.has_reached(ALIASES_LEVEL, name).await? {
             return Ok(None);
         }
         match self
@@ -94,16 +98,22 @@ impl Admin {
     }
 
     /// Where the mail and the events of that name are, or were until its account was deleted.
+    /// A name that a living account has given up is only an alias, and leads no command to it.
     pub(crate) async fn first_address(&self, name: &Address) -> Result<Address, Refusal> {
         let Some(alias) = self.claimed_alias(name).await? else {
             return Ok(name.clone());
         };
-        let is_reused = matches!(self.meaning(name).await?, Meaning::Orphan { .. })
-            && matches!(
+        let is_its_name = match self.meaning(name).await? {
+            Meaning::Alias(_, account) => {
+                account.name() == name && account.first_address == alias.account
+            }
+            Meaning::Orphan { .. } => !matches!(
                 self.meaning(&alias.account).await?,
                 Meaning::FirstAddress(_)
-            );
-        if is_reused {
+            ),
+            Meaning::Unused | Meaning::FirstAddress(_) => false,
+        };
+        if !is_its_name {
             return Ok(name.clone());
         }
         note_account(&alias.account, name);

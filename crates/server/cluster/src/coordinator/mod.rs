@@ -15,6 +15,7 @@ mod nodes;
 mod queue;
 pub(crate) mod records;
 mod restores;
+mod safeguards;
 mod upkeep;
 mod watching;
 
@@ -25,3 +26,4 @@ pub use client::Coordinator;
 pub use error::CoordinatorError;
 pub use fleet::{Orders, PlannerLease};
 pub use restores::LastSeen;
+pub use safeguards::{Safeguard, SafeguardNote, Safeguards};

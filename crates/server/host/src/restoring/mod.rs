@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, Bucket, History, Key, RestoreBounds, UnixMs};
+use candor_cluster::Safeguards;
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::LIFT_STEP_SECONDS;
 use candor_replica::NodeId;
@@ -192,6 +193,12 @@ impl Restoring {
         id: DatabaseId,
         nodes: Vec<NodeId>,
     ) -> Result<(), Failure> {
+        // Going back may undo any new password or suspension, so logins wait for the operator.
+        if self.source.at != UnixMs::LATEST {
+            let doubt_all = |noted: &mut Safeguards| noted.merge(&Safeguards::unknown());
+            let noting = host.0.coordinator.change_safeguards(id, doubt_all);
+            noting.await.map_err(io::Error::other)?;
+        }
         let (turn, host) = (self.turns.acquire().await, host.clone());
         let began = Instant::now();
         let written = self.blocking(move |it| it.write_copies(&host, id, &nodes));
