@@ -1,0 +1,332 @@
+"""The whole lives of a few accounts that share a few addresses, in a seeded order, beside a model of what the manual promises."""
+
+import contextlib
+import itertools
+import random
+import re
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from . import mail
+from .accounts import AccountSteps
+from .archive import moment
+from .lmtp import LmtpError
+from .pop3 import Pop3
+from .retention import kept_mail
+from .sieve import ManageSieve, plain
+from .system import in_parallel
+
+ADDRESSES = [f"{it}@example.test" for it in ("ann", "bob", "cyd", "dot", "eli", "fay")]
+TRASH_SECONDS = 4
+MAX_DATABASES = 4
+SOURCE_VALIDITY = 1_600_000_000
+SCRIPT = 'require ["fileinto", "mailbox"]; if header :contains "subject" "filed" { fileinto :create "Work"; }'
+
+
+def subject_of(message: bytes) -> str:
+    return re.findall(rb"Subject: (\S+)", message)[0].decode()
+
+
+@dataclass(eq=False)
+class Account:
+    first_address: str
+    name: str
+    password: str
+    old_password: str = "never-set"
+    is_suspended: bool = False
+    is_held: bool = False
+    # The folder of each subject, and a time before it came there.
+    messages: dict[str, tuple[str, float]] = field(default_factory=dict)
+    kept: set[str] = field(default_factory=set)
+    # Until the final pass of its migration.
+    source: Path | None = None
+    # A time just before its deletion.
+    deleted_at: str | None = None
+
+    def lose(self, subject: str) -> None:
+        del self.messages[subject]
+        if self.is_held:
+            self.kept.add(subject)
+
+    def move(self, source: str, target: str) -> None:
+        self.messages |= {it: (target, time.monotonic()) for it, place in self.messages.items() if place[0] == source}
+
+
+class Lives(AccountSteps):
+    """Each step does nothing if no account or address suits it."""
+
+    def __init__(self, cluster: Any, folder: Path, seed: int) -> None:
+        self.cluster, self.folder, self.dice = cluster, folder, random.Random(seed)
+        # Also the aliases of deleted accounts.
+        self.owners: dict[str, Account] = {}
+        self.meanings: dict[tuple, str] = {}
+        self.numbers = itertools.count(1)
+        self.set_expiry(TRASH_SECONDS)
+
+    def run(self, rounds: int) -> None:
+        """A round has every step at least once, so that a short run meets them all."""
+        rare = [self.grow, self.restart, self.park_trash, self.restore, self.finish_migration, self.add_migrating]
+        usual = [self.add_alias, self.delete_alias, self.toggle_hold, self.set_password, self.migrate, self.pop]
+        usual += [self.expunge, self.move_to_trash, self.toggle_suspension]
+        steps = rare + 2 * usual + 5 * [self.add, self.rename, self.deliver] + 3 * [self.delete]
+        for _ in range(rounds):
+            for step in self.dice.sample(steps, len(steps)):
+                print(step.__name__, flush=True)
+                with contextlib.suppress(NothingSuits):
+                    step()
+                    self.check()
+
+    def order(self, verb: str, *arguments: Any) -> str:
+        print("   ", verb, *arguments, flush=True)
+        return super().order(verb, *arguments)
+
+    def pick(self, choices: Any) -> Any:
+        if not (choices := list(choices)):
+            raise NothingSuits
+        return self.dice.choice(choices)
+
+    def living_owner(self, address: str) -> Account | None:
+        owner = self.owners.get(address)
+        return owner if owner and not owner.deleted_at else None
+
+    def accounts(self) -> list[Account]:
+        return list(dict.fromkeys(filter(None, map(self.living_owner, ADDRESSES))))
+
+    def free_address(self) -> str:
+        return self.pick(it for it in ADDRESSES if not self.living_owner(it))
+
+    def user(self) -> Account:
+        return self.pick(it for it in self.accounts() if not it.is_suspended and not it.source)
+
+    def imap(self, account: Account) -> Any:
+        return contextlib.closing(self.cluster.living().imap(account.name, account.password))
+
+    def pop3(self, account: Account) -> Any:
+        session = Pop3(self.cluster.living().entry["pop3"])
+        session.ok(f"USER {account.name}")
+        session.ok(f"PASS {account.password}")
+        return contextlib.closing(session)
+
+    def set_expiry(self, seconds: int | None) -> None:
+        rule = {"trash_seconds": seconds, "junk_seconds": None, "allow_short": True}
+        self.cluster.living().admin("PUT", "/v1/expiry", rule)
+
+    def create(self) -> Account:
+        address, password = self.free_address(), f"secret-{next(self.numbers)}"
+        self.order("user add", address, "--password", password)
+        self.owners[address] = Account(address, address, password)
+        return self.owners[address]
+
+    def add(self) -> None:
+        self.deliver_to(self.create().name, "INBOX")
+
+    def add_migrating(self) -> None:
+        account = self.create()
+        account.source = self.folder / f"source-{next(self.numbers)}"
+        self.run_pass(account)
+
+    def run_pass(self, account: Any, *options: str) -> None:
+        for name, path in (("INBOX", account.source), ("Trash", account.source / ".Trash")):
+            subject, uids = f"migrated-{next(self.numbers)}", path / "dovecot-uidlist"
+            if not uids.exists():
+                for part in ("cur", "new", "tmp"):
+                    (path / part).mkdir(parents=True)
+            (path / f"cur/{subject}:2,").write_bytes(mail.message(subject))
+            files = sorted((it.name.split(":")[0] for it in path.glob("cur/*")), key=lambda it: (len(it), it))
+            lines = [f"3 V{SOURCE_VALIDITY + (name == 'Trash')} N{len(files) + 1}"]
+            uids.write_text("\n".join(lines + [f"{uid} :{it}" for uid, it in enumerate(files, 1)]) + "\n")
+            account.messages[subject] = (name, time.monotonic())
+        self.order("migrate", account.name, "--from", f"maildir:{account.source}", *options)
+
+    def migrate(self) -> None:
+        self.run_pass(self.pick(it for it in self.accounts() if it.source))
+
+    def finish_migration(self) -> None:
+        account = self.pick(it for it in self.accounts() if it.source)
+        self.run_pass(account, "--final")
+        account.source = None
+
+    def rename(self) -> None:
+        account = self.pick(self.accounts())
+        name = self.pick(it for it in ADDRESSES if self.living_owner(it) in (None, account) and it != account.name)
+        self.order("user rename", account.name, name)
+        account.name, self.owners[name] = name, account
+
+    def add_alias(self) -> None:
+        account, alias = self.pick(self.accounts()), self.free_address()
+        self.order("alias add", alias, account.name)
+        self.owners[alias] = account
+
+    def delete_alias(self) -> None:
+        alias = self.pick(at for at, it in self.owners.items() if it.deleted_at or at not in (it.name, it.first_address))
+        self.order("alias delete", alias)
+        del self.owners[alias]
+
+    def toggle_suspension(self) -> None:
+        account = self.pick([it for it in self.accounts() if it.is_suspended] or self.accounts())
+        self.order("user resume" if account.is_suspended else "user suspend", account.name)
+        account.is_suspended ^= True
+
+    def toggle_hold(self) -> None:
+        account = self.pick([it for it in self.accounts() if it.is_held] or self.accounts())
+        self.order("hold release" if account.is_held else "hold place", account.name)
+        account.is_held ^= True
+
+    def set_password(self) -> None:
+        account = self.pick(self.accounts())
+        account.old_password, account.password = account.password, f"secret-{next(self.numbers)}"
+        self.order("user passwd", account.name, "--password", account.password)
+
+    def delete(self) -> None:
+        account = self.pick(self.accounts())
+        if account.is_held:
+            assert "legal hold" in self.refusal("user delete", account.name)
+        else:
+            self.remove(account, "unknown")
+
+    def remove(self, account: Account, at: str) -> None:
+        self.order("user delete", account.name)
+        account.deleted_at, account.kept, account.source = at, set(), None
+        del self.owners[account.first_address]
+
+    def restore(self) -> None:
+        """Another account may have had its first address in between."""
+        account, at = self.pick(it for it in self.accounts() if not it.is_held), moment()
+        self.remove(account, at)
+        has_had_other_owner = self.dice.random() < 0.5
+        if has_had_other_owner:
+            self.add_account(account.first_address)
+            self.order("user delete", account.first_address)
+        self.cluster.living().admin("POST", "/v1/archive/flush")
+        self.order("user restore", account.first_address, "--at", at)
+        account.deleted_at, self.owners[account.first_address] = None, account
+        if has_had_other_owner:
+            self.order("user passwd", account.name, "--password", account.password)
+            account.is_suspended = True
+
+    def grow(self) -> None:
+        self.order("database grow", "--to", self.pick(range(len(self.cluster.databases()) + 1, MAX_DATABASES + 1)))
+
+    def restart(self) -> None:
+        for node in self.cluster.nodes:
+            node.kill()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+
+    def deliver(self) -> None:
+        address = self.dice.choice(ADDRESSES)
+        account = self.living_owner(address)
+        if not account:
+            try:
+                self.send(address, "for-nobody")
+            except LmtpError as error:
+                assert not error.retryable, error
+            else:
+                raise AssertionError(f"{address} has no account, and took mail")
+        elif not account.source:
+            is_filed = not account.is_suspended and self.dice.random() < 0.5
+            if is_filed:
+                sieve = ManageSieve(self.cluster.living())
+                sieve.ok(f'AUTHENTICATE "PLAIN" "{plain(account.name, account.password)}"')
+                sieve.install(SCRIPT)
+            self.deliver_to(address, "Work" if is_filed else "INBOX")
+
+    def deliver_to(self, address: str, folder: str) -> None:
+        subject = f"{'filed' if folder == 'Work' else 'sent'}-{next(self.numbers)}"
+        self.owners[address].messages[subject] = (folder, time.monotonic())
+        self.send(address, subject)
+
+    def expunge(self) -> None:
+        account = self.user()
+        self.deliver_to(account.name, "INBOX")
+        with self.imap(account) as session:
+            uid, body = max(session.bodies().items())
+            for command in ("SELECT INBOX", rf"UID STORE {uid} +FLAGS (\Deleted)", "CLOSE"):
+                session.ok(command)
+        account.lose(subject_of(body))
+
+    def pop(self) -> None:
+        account = self.user()
+        self.deliver_to(account.name, "INBOX")
+        with self.pop3(account) as session:
+            account.lose(subject_of(session.read("RETR 1")))
+            session.ok("DELE 1")
+            session.ok("QUIT")
+
+    def move_to_trash(self) -> Account:
+        account = self.user()
+        self.deliver_to(account.name, "INBOX")
+        account.move("INBOX", "Trash")
+        with self.imap(account) as session:
+            session.run("CREATE Trash")
+            session.ok("SELECT INBOX")
+            session.ok("MOVE 1:* Trash")
+        return account
+
+    def park_trash(self) -> None:
+        """Trash has another name for a whole period, in which no sweep runs. No check depends on these times."""
+        account = self.move_to_trash()
+        time.sleep(TRASH_SECONDS / 2)
+        self.set_expiry(None)
+        with self.imap(account) as session:
+            session.ok("RENAME Trash Parked")
+            left = set(map(subject_of, session.bodies("Parked").values()))
+            self.account_for_expiry(account, left | {it for it, at in account.messages.items() if at[0] != "Trash"})
+            time.sleep(TRASH_SECONDS + 1)
+            account.move("Trash", "Trash")
+            session.ok("RENAME Parked Trash")
+        self.set_expiry(TRASH_SECONDS)
+
+    def account_for_expiry(self, account: Account, present: Any) -> None:
+        for subject in set(account.messages) - set(present):
+            folder, since = account.messages[subject]
+            age = time.monotonic() - since
+            is_due = folder == "Trash" and age > TRASH_SECONDS and not account.source
+            assert is_due, f"{subject} has gone from {folder} of {account.name} after {age:.1f} s, for no reason"
+            account.lose(subject)
+
+    def note_meaning(self, subject: str, *id: Any) -> None:
+        assert self.meanings.setdefault(id, subject) == subject, f"{id} was {self.meanings[id]}, and is {subject}"
+
+    def check(self) -> None:
+        for account in self.accounts():
+            if not account.is_suspended:
+                self.check_mail(account)
+            if account.kept:
+                kept = {subject_of(it) for _, it in kept_mail(self.cluster, self.folder, account.name)}
+                assert account.kept <= kept, f"the hold of {account.name} has lost {account.kept - kept}"
+        self.check_refused_logins()
+
+    def check_mail(self, account: Account) -> None:
+        found: dict[str, str] = {}
+        with self.imap(account) as session:
+            for *_, name in session.ok('LIST "" *').parsed("LIST"):
+                folder = name if isinstance(name, str) else name.decode()
+                validity = session.status(folder)["UIDVALIDITY"]
+                session.ok(f"EXAMINE {folder}")
+                # Mail may expire in the middle of this.
+                for it in session.run("UID FETCH 1:* BODY.PEEK[]").fetched():
+                    if b"Subject" in (body if isinstance(body := it.get("BODY[]"), bytes) else b""):
+                        subject = subject_of(body)
+                        is_expected = account.messages.get(subject, [None])[0] == folder and subject not in found
+                        assert is_expected, f"{account.name} should not have {subject} in {folder}"
+                        found[subject] = folder
+                        self.note_meaning(subject, account.name, folder, validity, int(it["UID"]))
+        self.account_for_expiry(account, found)
+        with self.pop3(account) as pop3:
+            uidls = [line.split()[1] for line in pop3.read("UIDL").splitlines()]
+            pop3.ok("QUIT")
+        for uidl, subject in zip(uidls, (it for it in found if found[it] == "INBOX"), strict=True):
+            self.note_meaning(subject, account.name, uidl)
+
+    def check_refused_logins(self) -> None:
+        logins = [(it.name, it.old_password) for it in self.accounts()]
+        logins += [(at, it.password) for at, it in self.owners.items() if at != it.name or it.is_suspended or it.deleted_at]
+        for login, result in zip(logins, in_parallel(lambda it: self.login_result(*it), logins) if logins else [], strict=True):
+            assert result != "OK", f"{login} logs in"
+
+
+class NothingSuits(Exception):
+    pass
