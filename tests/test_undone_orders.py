@@ -38,7 +38,8 @@ class Forced(AccountSteps, SetAsideCase):
             self.order("user resume", RESUMED)
 
         def old_ways() -> list[str]:
-            return [self.login_result(REVOKED, made["password"]), *map(self.login_result, (CHANGED, SUSPENDED, DELETED))]
+            by_app = self.login_result(REVOKED, made["password"])
+            return [by_app, *map(self.login_result, (CHANGED, SUSPENDED, DELETED))]
 
         self.lose_and_force(lock_out)
         self.assertEqual(old_ways(), ["UNAVAILABLE"] * 4)

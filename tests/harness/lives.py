@@ -1,4 +1,4 @@
-"""The whole lives of a few accounts that share a few addresses, in a seeded order, beside a model of what the manual promises."""
+"""The whole lives of accounts that share a few addresses, in a seeded order, beside a model of the manual."""
 
 import contextlib
 import itertools
@@ -160,7 +160,8 @@ class Lives(AccountSteps):
         self.owners[alias] = account
 
     def delete_alias(self) -> None:
-        alias = self.pick(at for at, it in self.owners.items() if it.deleted_at or at not in (it.name, it.first_address))
+        owners = self.owners.items()
+        alias = self.pick(at for at, it in owners if it.deleted_at or at not in (it.name, it.first_address))
         self.order("alias delete", alias)
         del self.owners[alias]
 
@@ -323,9 +324,11 @@ class Lives(AccountSteps):
 
     def check_refused_logins(self) -> None:
         logins = [(it.name, it.old_password) for it in self.accounts()]
-        logins += [(at, it.password) for at, it in self.owners.items() if at != it.name or it.is_suspended or it.deleted_at]
-        for login, result in zip(logins, in_parallel(lambda it: self.login_result(*it), logins) if logins else [], strict=True):
-            assert result != "OK", f"{login} logs in"
+        for address, owner in self.owners.items():
+            if address != owner.name or owner.is_suspended or owner.deleted_at:
+                logins.append((address, owner.password))
+        for login in logins:
+            assert self.login_result(*login) != "OK", f"{login} logs in"
 
 
 class NothingSuits(Exception):

@@ -1,6 +1,7 @@
 //! What an address stands for.
 
 use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Operation, Profile, Query, Refusal};
+use candor_mail::{Change, NAME_FLOORS_LEVEL, NameEdit, ShownValidities};
 use candor_protocol::MailService;
 
 use crate::read_record;
@@ -85,5 +86,42 @@ impl Meaning {
             Self::FirstAddress(account) | Self::Alias(_, account) => Some(account),
             Self::Unused | Self::Orphan { .. } => None,
         }
+    }
+}
+
+/// Before an alias is removed or given to another account. If it has been a login name, its next
+/// holder must show higher UIDVALIDITYs.
+pub async fn retire_name(
+    service: &impl MailService,
+    name: &Address,
+    alias: &Alias,
+) -> Result<(), Refusal> {
+    if alias.claimed_at.is_none() {
+        return Ok(());
+    }
+    if service.level() < NAME_FLOORS_LEVEL {
+        return Err(too_early_to_change_hands(name));
+    }
+    let highest = shown_validities(service, &alias.account)
+        .await?
+        .by_any_account;
+    let retire = Operation::Change(Change::EditNames(NameEdit::Retire { highest }));
+    service.ask(name, retire).await.map(drop)
+}
+
+pub fn too_early_to_change_hands(name: &Address) -> Refusal {
+    Refusal::Invalid(format!(
+        "{name} has been a login name, and can change hands only after `candor upgrade finish`"
+    ))
+}
+
+pub async fn shown_validities(
+    service: &impl MailService,
+    address: &Address,
+) -> Result<ShownValidities, Refusal> {
+    let query = Operation::Query(Query::ShownValidities);
+    match service.ask(address, query).await? {
+        Answer::ShownValidities(shown) => Ok(shown),
+        _ => Err(Refusal::Unavailable),
     }
 }

@@ -9,7 +9,7 @@ pub mod rename;
 mod validities;
 
 use axum::http::StatusCode;
-use candor_login::{Meaning, NamedAccount};
+use candor_login::{Meaning, NamedAccount, retire_name};
 use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Change, NameEdit, Operation};
 use candor_mail::{Refusal, Request};
 use candor_protocol::MailService;
@@ -21,8 +21,6 @@ use crate::{Admin, ApiError};
 pub enum NameError {
     #[error("older nodes know no aliases or renames; run `candor upgrade finish` first")]
     UpgradeUnfinished,
-    #[error("{0} has been a login name, and can change hands only after `candor upgrade finish`")]
-    ChangesHandsTooEarly(Address),
     #[error("there is no account {0}")]
     NoAccount(Address),
     #[error("{0} is no alias")]
@@ -154,7 +152,7 @@ impl Admin {
         address: &Address,
         alias: Alias,
     ) -> Result<(), ApiError> {
-        self.retire_name(address, &alias).await?;
+        retire_name(&self.service, address, &alias).await?;
         Ok((self.swap_alias(operator, address, Some(alias), None)).await?)
     }
 
@@ -187,7 +185,7 @@ impl Admin {
         };
         check_plain(address)?;
         if let Some(orphan) = old.as_ref().filter(|_| is_new) {
-            self.retire_name(address, orphan).await?;
+            retire_name(&self.service, address, orphan).await?;
         }
         if !account.profile.naming.has_aliases {
             self.edit_naming(operator, account, NameEdit::ExpectAliases)

@@ -1,28 +1,14 @@
 //! Keeps a name's UIDVALIDITYs rising when it changes hands: journal/bugs/a-name-that-changed-hands-reused-uids.md.
 
-use candor_login::NamedAccount;
-use candor_mail::{Address, Alias, Answer, Change, Export, Exported, NAME_FLOORS_LEVEL, NameEdit};
-use candor_mail::{Operation, Query, Refusal, ShownValidities};
+use candor_login::{NamedAccount, shown_validities, too_early_to_change_hands};
+use candor_mail::{Address, Answer, Export, Exported, NAME_FLOORS_LEVEL, NameEdit};
+use candor_mail::{Operation, Query};
 use candor_protocol::MailService;
 
-use super::NameError;
 use crate::connection::Operator;
 use crate::{Admin, ApiError};
 
 impl Admin {
-    /// Before an alias is removed or given to another account. It may have been a login name.
-    pub(super) async fn retire_name(&self, name: &Address, alias: &Alias) -> Result<(), ApiError> {
-        if alias.claimed_at.is_none() {
-            return Ok(());
-        }
-        if self.host().level() < NAME_FLOORS_LEVEL {
-            return Err(NameError::ChangesHandsTooEarly(name.clone()).into());
-        }
-        let highest = self.shown_validities(&alias.account).await?.by_any_account;
-        let retire = Change::EditNames(NameEdit::Retire { highest });
-        Ok(self.change(name, retire).await.map(drop)?)
-    }
-
     /// Before the account takes the name, and after it has claimed it, so that no other holder comes between.
     pub(super) async fn outrank_earlier_holders(
         &self,
@@ -33,7 +19,10 @@ impl Admin {
         if self.host().level() < NAME_FLOORS_LEVEL {
             return self.require_no_earlier_holder(name).await;
         }
-        let Some(above) = self.shown_validities(name).await?.by_earlier_holders else {
+        let Some(above) = shown_validities(&self.service, name)
+            .await?
+            .by_earlier_holders
+        else {
             return Ok(());
         };
         let renumber = || self.edit_naming(operator, account, NameEdit::Renumber { above });
@@ -48,15 +37,7 @@ impl Admin {
             Answer::Exported(Exported::Outline { head, .. }) if !head.has_had_other_account() => {
                 Ok(())
             }
-            _ => Err(NameError::ChangesHandsTooEarly(name.clone()).into()),
-        }
-    }
-
-    async fn shown_validities(&self, address: &Address) -> Result<ShownValidities, Refusal> {
-        let query = Operation::Query(Query::ShownValidities);
-        match self.service.ask(address, query).await? {
-            Answer::ShownValidities(shown) => Ok(shown),
-            _ => Err(Refusal::Unavailable),
+            _ => Err(too_early_to_change_hands(name).into()),
         }
     }
 }

@@ -199,6 +199,7 @@ impl<Service: MailService> Gate<Service> {
                 is_in_doubt: true, ..
             } => Err(Refusal::AccountsInDoubt),
             Meaning::Orphan { alias, .. } if alias.claimed_at.is_some() => {
+                crate::retire_name(&self.service, address, &alias).await?;
                 let (from, to) = (Some(alias), None);
                 let removal =
                     Operation::Change(Change::EditNames(NameEdit::SwapAlias { from, to }));
