@@ -43,6 +43,13 @@ class Verdicts(LoginCase):
             times = [{"exp": now - 600}, {"nbf": now}, {"nbf": now + 600, "exp": now + 2 * HOUR}]
             self.assertEqual([self.verdict(**it) for it in times], [WRONG, "OK", WRONG], error)
 
+    def test_two_clocks_that_agree_closely_outvote_one_that_is_a_little_ahead(self):
+        clock = Clock(self.folder)
+        self.node.entry["command"][:0] = clock.prefix
+        self.take_tokens()
+        clock.jump_wall(100)
+        wait_until(lambda: self.verdict(exp=int(time.time()) + 60) == "OK", "a short token to be taken")
+
     def test_a_suspended_accounts_token_is_in_its_history(self):
         self.take_tokens()
         self.user("suspend", USER)

@@ -6,8 +6,8 @@
 
 **Cause.** The library checked `exp` and `nbf` by the host's clock. Only two spellings of "false" were known.
 
-**Fix.** The gate gives the check the time on which two nodes agree, and the session's end follows from it. `email_verified` must be true or absent.
+**Fix.** The gate gives the check the time on which two nodes agree, and the session's end follows from it. Clocks that agree within 300 ms outvote one that agrees only within two minutes. `email_verified` must be true or absent.
 
 **Cost.** Token logins get `UNAVAILABLE` while no two clocks agree.
 
-**Tests.** `test_one_wrong_clock_neither_revives_a_token_nor_ends_one`, `every_claim_must_fit`.
+**Tests.** `test_one_wrong_clock_neither_revives_a_token_nor_ends_one`, `test_two_clocks_that_agree_closely_outvote_one_that_is_a_little_ahead`, `every_claim_must_fit`.

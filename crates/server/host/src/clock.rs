@@ -130,6 +130,7 @@ impl Host {
     }
 
     /// The same, for a caller that may come just after the node has started. The wait is short.
+    /// Clocks that agree closely outvote one that is a minute off, which is long for an OAuth token.
     pub async fn await_agreed_unix_seconds(&self) -> Option<u64> {
         let began = Instant::now();
         while self.0.clocks.coarse.read().by_node.len() < 2
@@ -138,7 +139,10 @@ impl Host {
         {
             tokio::time::sleep(ASK_AT_FIRST_EVERY).await;
         }
-        self.agreed_unix_seconds()
+        let roughly = self.agreed_unix_seconds()?;
+        let is_near = |time: &u64| time.abs_diff(roughly) <= COARSE.max_skew.as_secs();
+        let closely = self.agreed_time().map(|it| it.0 / 1000);
+        Some(closely.filter(is_near).unwrap_or(roughly))
     }
 
     /// Bounds on the true time, for a period that must not end early: begin it at the upper, and end
