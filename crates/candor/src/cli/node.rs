@@ -26,6 +26,12 @@ pub enum Command {
         // journal/bugs/node-with-a-last-source-was-removed.md.
         #[arg(long)]
         abandon_old_copies: bool,
+        /// Even if it shares a token or a secret with the other nodes, which goes on letting it in
+        // Saves giving each node its own. Off, since whoever gets the host could then read all mail.
+        // Give it once its config is wiped. Nothing was measured:
+        // journal/bugs/removal-left-shared-secrets-in-silence.md.
+        #[arg(long)]
+        accept_shared_secrets: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -64,9 +70,13 @@ impl Command {
             Self::Remove {
                 node,
                 abandon_old_copies,
+                accept_shared_secrets,
                 target,
             } => {
-                let removal = Removal { abandon_old_copies };
+                let removal = Removal {
+                    abandon_old_copies,
+                    accept_shared_secrets,
+                };
                 members::remove(&target.client()?, NodeId(node), removal).await
             }
             Self::Drain { node, order } => order.drain(NodeId(node)).await,

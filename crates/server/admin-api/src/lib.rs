@@ -82,6 +82,7 @@ pub struct Admin {
     pub readings: old_copies::Readings,
     pub events: events::Events,
     pub master_users: Vec<candor_mail::Address>,
+    pub has_cleartext_links: bool,
     pub last_recheck: tokens::LastRecheck,
 }
 

@@ -148,12 +148,28 @@ fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
     record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Removal {
     /// Even if a copy that has moved away from the node may be the last source of a page.
     #[serde(default)]
     pub abandon_old_copies: bool,
+    /// Even if a secret in the node's config goes on opening the cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_shared_secrets: bool,
+}
+
+/// How the node would get in after its removal, as far as this node's config shows, and the remedy.
+fn lasting_access(admin: &Admin, node: NodeId) -> Option<&'static str> {
+    let (nodes, keys) = (admin.host().nodes(), admin.host().keyring().public_keys());
+    let lacks_key = |other: &NodeId| *other != node && keys.iter().all(|it| it.0 != *other);
+    if !admin.overseer.has_own_token() {
+        Some("its admin_token is the one that all nodes share. Give each node its own")
+    } else if admin.has_cleartext_links && nodes.iter().any(lacks_key) {
+        Some("with peer_secret it can pass for any node that has no link_key. Give each node one")
+    } else {
+        None
+    }
 }
 
 /// Only a node without copies can go. Its process stops once it hears of this.
@@ -163,7 +179,7 @@ pub(super) async fn remove(
     body: Bytes,
 ) -> Result<Json<Orders>, ApiError> {
     let (host, node) = (admin.host(), NodeId(id));
-    let removal = parse_body::<Option<Removal>>(&body)?;
+    let removal = parse_body::<Option<Removal>>(&body)?.unwrap_or_default();
     if !admin.overseer.members().contains_key(&node) {
         return Err(ApiError::NoSuchNode(node));
     }
@@ -171,10 +187,11 @@ pub(super) async fn remove(
     let is_placed = |database| is_placed(host, database, generation);
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
-        _ if removal.is_some_and(|it| it.abandon_old_copies) => None,
+        _ if removal.abandon_old_copies => None,
         true => admin.readings.need_of(host, node).await,
         false => Some(format!("node {node} had a copy a moment ago; try again")),
     };
+    let access = lasting_access(&admin, node).filter(|_| !removal.accept_shared_secrets);
     let change = |orders: &mut Orders| {
         orders.recall(&admin.overseer.membership());
         if orders.members.removed.contains(&node) {
@@ -193,6 +210,10 @@ pub(super) async fn remove(
             ),
             0 if let Some(why) = &needed => format!(
                 "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
+            ),
+            0 if let Some(how) = access => format!(
+                "node {node} would keep its access, since {how}, as docs/operating/tls.md says. \
+                 Or wipe its config, and repeat this with --accept-shared-secrets"
             ),
             // While it is not draining, the planner may be sending it a copy just now.
             0 if orders.set_draining(node, false) => {

@@ -137,6 +137,7 @@ impl Doors {
         let admin = Admin {
             events: Events::start(&service, overseer.clone(), recorder, &config.data_dir),
             master_users: config.auth.master_users.clone(),
+            has_cleartext_links: config.security.cleartext_between_nodes,
             last_recheck: Default::default(),
             readings: Default::default(),
             filter: self.filter.clone(),
