@@ -83,7 +83,7 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         self.cluster.wait_healthy()
         (removed,) = self.strangers()
         self.succeed("node drain", removed.id, "--wait")
-        self.succeed("node remove", removed.id)
+        self.succeed("node remove", removed.id, "--accept-shared-secrets")
         self.code, _ = self.cluster.others(removed)[0].http("GET", "/v1/status", f"Bearer {removed.token}")
 
     # Known issue: an earlier release gave all nodes the same, and only the operator can change it.
