@@ -1,6 +1,8 @@
 """Logins beside a wrong clock and devices with old passwords, and the events that logins leave."""
 
+import socketserver
 import subprocess
+import threading
 import time
 
 from harness import events
@@ -12,6 +14,28 @@ from test_accounts import reconfigure
 from test_logins import LATER, SUSPENDED, WRONG, LoginCase, by_token, encode, login, set_auth
 
 USER = address(0)
+LDAP_BIND, LDAP_SUCCESS, LDAP_BUSY = 0x60, 0, 51
+
+
+class OneEntry(socketserver.BaseRequestHandler):
+    """A directory in which each search finds `cn=kim`. A bind as that entry gets the server's `code`."""
+
+    def handle(self):
+        while request := self.request.recv(4096):
+            # Each request is short, so its id and its kind have fixed places.
+            self.id = request[2:5]
+            if request[5] == LDAP_BIND:
+                self.result(0x61, self.server.code if b"cn=kim" in request else LDAP_SUCCESS)
+            else:
+                self.send(0x64, b"\x04\x06cn=kim\x30\x00")
+                self.result(0x65, LDAP_SUCCESS)
+
+    def result(self, tag, code):
+        self.send(tag, bytes([10, 1, code, 4, 0, 4, 0]))
+
+    def send(self, tag, content):
+        message = self.id + bytes([tag, len(content)]) + content
+        self.request.sendall(bytes([0x30, len(message)]) + message)
 
 
 class Verdicts(LoginCase):
@@ -64,6 +88,18 @@ class Verdicts(LoginCase):
         self.user("passwd", USER, "--password", "fresh")
         self.assertEqual({login(self.node, USER, it) for it in stale * 4}, {WRONG})
         self.assertEqual(login(self.node, USER, "fresh"), "OK")
+
+    def test_a_right_password_that_ldap_kept_putting_off_is_not_throttled(self):
+        directory = socketserver.ThreadingTCPServer(("127.0.0.1", 0), OneEntry)
+        directory.daemon_threads, directory.code = True, LDAP_BUSY
+        threading.Thread(target=directory.serve_forever, daemon=True).start()
+        table = {"urls": [f"ldap://127.0.0.1:{directory.server_address[1]}"], "cleartext": True, "base": "dc=test"}
+        set_auth(self.node, {"ldap": table}, throttle=True)
+        self.cluster.wait_healthy()
+        self.user("add", "kim@example.test", "--external")
+        self.assertEqual({login(self.node, "kim@example.test", "right") for _ in range(11)}, {LATER})
+        directory.code = LDAP_SUCCESS
+        self.assertEqual(login(self.node, "kim@example.test", "right"), "OK")
 
     def test_hashes_with_any_salt_that_dovecot_takes_are_imported(self):
         salts = [(kind, salt) for kind in "156" for salt in ("q+Zk-_==", "#%&(),<>", "?@[]^{|}")]
