@@ -27,5 +27,5 @@ over those that the account has. A message that was purged from two folders retu
 **What was deleted, and what stays.** The count of what is left, with its two thresholds, is gone, and so is the second listing of the largest folders.
 The mark of `--final` stays, since it is a record and no guess. So does the refusal of a source with no mail at all: a dormant account's owner may not look within 30 days.
 
-**What it costs.** Mail that a user deletes at the source during the migration stays on Candor's disks for 30 more days. A purge that nobody notices in that time is still
-a loss. A lost page of a hidden message quarantines its mailbox, so `user salvage` lists such a message, and can give it up. Nothing was timed.
+**What it costs.** Mail that a user deletes at the source during the migration stays on Candor's disks for 30 more days, and since 0.4.0
+[until an operator destroys it](bugs/hidden-mail-went-on-a-timer.md). A lost page of a hidden message quarantines its mailbox, so `user salvage` lists such a message, and can give it up. Nothing was timed.

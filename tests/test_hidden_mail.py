@@ -1,5 +1,6 @@
 """A migration destroys nothing: what its source no longer has is hidden, and can be put back."""
 
+import test_hidden_mail_exits
 import test_migration_reports
 from harness import mail
 from test_migration_reports import USER
@@ -53,3 +54,9 @@ class HiddenMail(test_migration_reports.Moving):
         self.assertEqual(self.mail_here("INBOX", "Done"), [[kept, purged], [moved]])
         self.user("unhide", "--duplicates")
         self.assertEqual(self.mail_here("INBOX"), [[kept, purged, moved, kept]])
+
+    def test_an_operator_cannot_destroy_it_early(self):
+        test_hidden_mail_exits.migrate_and_hide(self)
+        result = self.cluster.command("user hidden", USER, "--destroy")
+        self.assertEqual((result.returncode, result.stdout.splitlines()[0]), (1, "destroyed: 0"), result)
+        self.assertIn("put back: 2,", self.user("unhide"))

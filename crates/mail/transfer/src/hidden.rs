@@ -1,4 +1,4 @@
-//! Puts back the mail that passes have hidden.
+//! Puts back the mail that passes have hidden, or destroys it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,7 @@ impl<S: MailService> Account<S> {
     }
 
     /// If it fails, `all` has those before the failure.
-    pub(crate) async fn list_hidden(&self, all: &mut Vec<HiddenMessage>) -> Result<()> {
+    pub async fn list_hidden(&self, all: &mut Vec<HiddenMessage>) -> Result<()> {
         loop {
             let after = all.last().map(|it| it.id);
             match self.query(Query::Hidden { after }).await? {
@@ -76,6 +76,16 @@ impl<S: MailService> Account<S> {
             messages,
             duplicates: all - messages,
         })
+    }
+
+    /// The database passes over those whose time is not up.
+    pub async fn destroy_hidden(&self, hidden: &[HiddenMessage]) -> Result<()> {
+        let steps = Steps::new(self);
+        for some in group(Vec::from_iter(hidden), |it| it.flags.keyword_bytes()) {
+            let ids = some.iter().map(|it| it.id).collect();
+            steps.take(Step::DestroyHidden(ids)).await?;
+        }
+        Ok(())
     }
 
     /// Of equal ones, it keeps the last that was hidden, which has the latest folder and flags.

@@ -46,11 +46,7 @@ pub(super) async fn call(
     if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
-    let is_about_uidls = matches!(
-        operation,
-        Operation::Query(Query::Uidls { .. }) | Operation::Change(Change::KeepUidls { .. })
-    );
-    if is_about_uidls && admin.host().level() < KEPT_UIDLS_LEVEL {
+    if admin.host().level() < least_level(&operation) {
         return Err(ApiError::BadRequest(
             "run `candor upgrade finish` first".into(),
         ));
@@ -73,12 +69,25 @@ pub(super) async fn call(
     Ok((notes, answer))
 }
 
+fn least_level(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Query(Query::Uidls { .. }) | Operation::Change(Change::KeepUidls { .. }) => {
+            KEPT_UIDLS_LEVEL
+        }
+        Operation::Change(Change::Transfer {
+            step: Step::DestroyHidden(_),
+            ..
+        }) => candor_mail::DESTROY_HIDDEN_LEVEL,
+        _ => 0,
+    }
+}
+
 /// `None` for a change that is an order of its own, and so always leaves an event.
 fn kind_of(operation: &Operation) -> Option<TransferCall> {
     match operation {
         Operation::Query(_) => Some(TransferCall::Reading),
         Operation::Change(Change::Transfer {
-            step: Step::Unhide(_),
+            step: Step::Unhide(_) | Step::DestroyHidden(_),
             ..
         }) => None,
         Operation::Change(

@@ -17,6 +17,12 @@ const DAY_SECONDS: u64 = 24 * 3600;
 #[derive(clap::Args)]
 pub struct Hidden {
     address: Address,
+    /// First destroy, for good, what has been hidden for 30 days. It may be the only copy
+    // Frees the room, and ends the keeping of mail that users have deleted. Off, since a purge of
+    // the source looks the same. Give it once you know that no pass followed a purge. Nothing was
+    // measured: journal/bugs/hidden-mail-went-on-a-timer.md.
+    #[arg(long)]
+    destroy: bool,
 }
 
 #[derive(clap::Args)]
@@ -40,9 +46,17 @@ pub struct Unhide {
 impl Hidden {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let _: ClusterStatus = client.read(&["status"], &()).await?;
-        let hidden = remote::account(client, 0, self.address)
-            .hidden_by_passes()
-            .await?;
+        let account = remote::account(client, 0, self.address);
+        let mut hidden = account.hidden_by_passes().await?;
+        if self.destroy {
+            let before = hidden.len();
+            (account.destroy_hidden(&hidden).await).context("not all was destroyed")?;
+            hidden = account.hidden_by_passes().await?;
+            say(format_args!(
+                "destroyed: {}",
+                before.saturating_sub(hidden.len())
+            ));
+        }
         let mut groups = BTreeMap::<_, Vec<&HiddenMessage>>::new();
         for it in &hidden {
             let days = (it.seconds_left < u64::MAX).then(|| it.seconds_left.div_ceil(DAY_SECONDS));
@@ -51,12 +65,18 @@ impl Hidden {
         for ((folder, days), messages) in groups {
             let size = ByteSize(messages.iter().map(|it| it.bytes).sum());
             let messages = count(messages.len() as u64, "message");
-            let time = days.map_or("under a legal hold".into(), |it| {
-                format!("for {} more", count(it, "day"))
-            });
+            let time = match days {
+                None => "under a legal hold".into(),
+                Some(0) => "until --destroy".into(),
+                Some(days) => format!("for at least {} more", count(days, "day")),
+            };
             say(format_args!("{folder:?}: {messages} ({size}), {time}"));
         }
         say(format_args!("hidden: {}", hidden.len()));
+        ensure!(
+            !self.destroy || hidden.is_empty(),
+            "what is listed cannot be destroyed yet"
+        );
         Ok(())
     }
 }

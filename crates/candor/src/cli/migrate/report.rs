@@ -146,7 +146,7 @@ impl std::fmt::Display for Report {
             let hidden = count(self.hidden, "message");
             write!(
                 out,
-                "\n  hidden for {HIDDEN_DAYS} days: {hidden}; see `candor user unhide`"
+                "\n  hidden for {HIDDEN_DAYS} days or more: {hidden}; see `candor user unhide`"
             )?;
         }
         for problem in &self.problems {

@@ -53,7 +53,7 @@ pub enum Step {
         folder: FolderId,
         messages: Vec<Update>,
     },
-    /// `Done`. Takes messages out of the folder of that `name`, and keeps them for
+    /// `Done`. Takes messages out of the folder of that `name`, and keeps them for at least
     /// [`super::HIDDEN_DAYS`]. UIDs that do not exist are passed over.
     Hide {
         folder: FolderId,
@@ -79,6 +79,9 @@ pub enum Step {
     /// `Done`. Returns hidden messages to their folders, which are made if need be, under new UIDs.
     /// Those that are not hidden, or that a legal hold has kept, are passed over.
     Unhide(Vec<HiddenId>),
+    /// `Done`. From [`super::DESTROY_HIDDEN_LEVEL`] on. An operator's word destroys those of these hidden
+    /// messages whose time is up. Those that a legal hold has kept are passed over.
+    DestroyHidden(Vec<HiddenId>),
 }
 
 /// All of a message that can change. Servers do correct their dates.
@@ -150,7 +153,7 @@ impl Step {
                 (messages.len(), bytes.sum())
             }
             Self::Hide { uids, .. } => (uids.len(), 0),
-            Self::Unhide(ids) => (ids.len(), 0),
+            Self::Unhide(ids) | Self::DestroyHidden(ids) => (ids.len(), 0),
             Self::PutBack { message, .. } => (1, message.step_bytes()),
             _ => (0, 0),
         }

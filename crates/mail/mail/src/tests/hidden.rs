@@ -94,6 +94,17 @@ fn it_costs_no_quota_and_returns_once_with_its_bytes_and_keywords() {
 }
 
 #[test]
+fn no_time_destroys_it_without_an_operators_word() {
+    let (mut lone, inbox) = Lone::with_hidden(message(5000));
+    lone.served_seconds += 100 * HIDDEN_DAYS * DAY_SECONDS;
+    lone.tidy();
+    let hidden = lone.hidden();
+    assert_eq!(Vec::from_iter(hidden.iter().map(|it| it.seconds_left)), [0]);
+    lone.step(SECOND, Step::Unhide(vec![hidden[0].id])).unwrap();
+    assert_eq!(lone.content(ANN, inbox, 2, 0), text(0, 5000));
+}
+
+#[test]
 fn only_time_served_destroys_it_and_then_its_pages_are_free() {
     let (mut lone, _) = Lone::with_hidden(message(500_000));
     let allocated = lone.allocated();

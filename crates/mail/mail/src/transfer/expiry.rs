@@ -1,6 +1,7 @@
-//! Destroys hidden mail once its time is up.
+//! Destroys hidden mail once its time is up. What a legal hold has kept then goes by itself, since its
+//! owner had deleted it. What a transfer hid may be the last copy, so it also takes an operator's word.
 //!
-//! No wall clock decides that. The database counts the seconds that its actives have served, which
+//! No wall clock decides the time. The database counts the seconds that its actives have served, which
 //! can only fall behind. The graveyard's tree has that count, and the accounts by the hour at which
 //! they are due. If either is lost, mail is kept for longer.
 
@@ -17,7 +18,7 @@ use crate::job::{Result, Stop, Time};
 use crate::schema::keys::HIDDEN;
 use crate::schema::{Listing, Served, records};
 use crate::transfer::hidden;
-use crate::{Address, HIDDEN_DAYS, HiddenId};
+use crate::{Address, FolderId, HIDDEN_DAYS, HiddenId, Refusal, Uid};
 
 pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 const HIDDEN_SECONDS: u64 = HIDDEN_DAYS * 24 * 3600;
@@ -96,7 +97,7 @@ pub(crate) fn seconds_until(pages: &mut dyn ReadPages, due: u64) -> Result<u64> 
     Ok(due.saturating_sub(Served::read(pages)?.seconds))
 }
 
-/// Destroys some of what is due. An account whose root is damaged is left for a later call.
+/// Destroys some of what holds have kept, if it is due. An account whose root is damaged is left for a later call.
 pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     if records::first_key(pages, TREE, KeyRange::prefix(&[DUE]))?.is_none() {
         return Ok(Progress::Done);
@@ -143,6 +144,28 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     )
 }
 
+/// Carries out [`crate::Step::DestroyHidden`].
+pub(super) fn destroy_due(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    ids: &[HiddenId],
+    now: Time,
+) -> Result<()> {
+    // A forcing or a restore may have undone a legal hold.
+    if !doubt::are_confirmed(pages, now.timeline)? {
+        return Err(Refusal::AccountsInDoubt.into());
+    }
+    let listing = directory::require(pages, address)?;
+    let Some(tree) = listing.root.map(Tree::at) else {
+        return Ok(());
+    };
+    let served = listing.arrival.served_seconds(served_seconds(pages, now)?);
+    let is_due = |id| listing.hidden_due(id).is_some_and(|due| due <= served);
+    (ids.iter()
+        .filter(|&&id| !id.is_kept_by_hold() && is_due(id)))
+    .try_for_each(|&id| hidden::destroy(pages, tree, id))
+}
+
 fn oldest_if_due(
     pages: &mut dyn ReadPages,
     address: &Address,
@@ -152,7 +175,12 @@ fn oldest_if_due(
     let Some((tree, listing)) = listing.and_then(|it| Some((Tree::at(it.root?), it))) else {
         return Ok(None);
     };
-    let key = records::first_key(pages, tree, hidden::all())?;
+    let first_kept = HiddenId::kept_by_hold(FolderId(0), Uid(0), 0).key();
+    let key = records::first_key(
+        pages,
+        tree,
+        KeyRange::new(&first_kept[..]..&[HIDDEN + 1][..]),
+    )?;
     let oldest = key.map(|it| HiddenId::parse(&it)).transpose()?;
     let now = listing.arrival.served_seconds(served_seconds);
     let is_due = |&id: &HiddenId| listing.hidden_due(id).is_some_and(|due| due <= now);

@@ -97,6 +97,9 @@ impl Transfer<'_, '_> {
                 self.mailbox.shows_closed_folders = false;
                 (ids.iter()).try_for_each(|&id| self.mailbox.unhide(pages, id))?;
             }
+            Step::DestroyHidden(ref ids) => {
+                expiry::destroy_due(pages, self.address, ids, self.now)?
+            }
             Step::Finish {
                 folder,
                 uid_next,
