@@ -177,6 +177,7 @@ fn hidden_mail_keeps_the_time_that_it_had_left_whichever_database_has_served_lon
         let left = [0, 1, 2].map(|days| {
             target.served_seconds += days * DAY_SECONDS;
             target.tidy();
+            target.order_destruction();
             let hidden = listed(target.ask(ANN, Query::Hidden { after: None }));
             hidden.first().map(|it| it.seconds_left / DAY_SECONDS)
         });

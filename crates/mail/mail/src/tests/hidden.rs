@@ -55,9 +55,17 @@ impl Lone {
         (lone, inbox)
     }
 
-    /// Returns how many messages are still hidden.
+    /// As `candor user hidden --destroy` does.
+    pub(super) fn order_destruction(&mut self) {
+        let ids = self.hidden().iter().map(|it| it.id).collect();
+        self.step(SECOND, Step::DestroyHidden(ids)).unwrap();
+    }
+
+    /// Returns how many messages are still hidden, though an operator wants them gone.
     fn serve(&mut self, seconds: u64) -> usize {
         self.served_seconds += seconds;
+        self.tidy();
+        self.order_destruction();
         self.tidy();
         let checked = self.read(|pages| crate::invariants::check(pages, Leaks::Forbidden));
         checked.unwrap();

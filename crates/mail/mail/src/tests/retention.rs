@@ -219,6 +219,7 @@ fn a_hold_keeps_the_account_and_what_a_migration_hid_until_a_month_after_its_rel
     let left = steps.map(|(change, days)| {
         lone.must(ANN, change);
         lone.pass_days(days);
+        lone.order_destruction();
         lone.all_hidden(ANN).len()
     });
     assert_eq!(left, [2, 2, 2, 2, 0]);
