@@ -3,7 +3,7 @@
 import test_migration_reports
 from harness import mail
 from harness.cluster import PASSWORD
-from harness.moving import names
+from harness.moving import SENT, names
 from test_migration_reports import USER
 
 FS_LAYOUT = "maildir:~/Maildir:LAYOUT=fs"
@@ -133,3 +133,17 @@ class Uses(Folders):
             self.assertEqual(self.migrate(maildir), (0, "identical"))
             listed = names(self.node.imap(USER), "LIST")
             self.assertEqual([name for name, _, attributes in listed if "\\Sent" in attributes], ["Sent Items"])
+
+    def junk_folders(self):
+        return [name for name, _, attributes in names(self.node.imap(USER), "LIST") if "\\Junk" in attributes]
+
+    def test_a_usual_name_gets_no_use_that_its_source_does_not_give_it(self):
+        dovecot = self.filled(["INBOX", "Gesendet", "Spam", "Junk"], namespace=SENT)
+        self.assertEqual((self.migrate(dovecot), self.junk_folders()), ((0, "identical"), []))
+
+    def test_an_operator_takes_the_use_from_a_usual_name_and_no_other_folder_gets_it(self):
+        for folder in ("Spam", "Junk"):
+            self.node.imap(USER).ok(f"CREATE {folder}")
+        for use, expected in (("none", []), ("junk", ["Spam"])):
+            self.cluster.command("user special-use", USER, "Spam", use).check_returncode()
+            self.assertEqual(self.junk_folders(), expected)

@@ -2,20 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Change, ListedName, Uses};
+use candor_mail::{Change, ListedName, Refusal, Uses};
 use candor_protocol::MailService;
 
-use crate::{Account, Error, Result, Survey};
+use crate::{Account, Error, Omission, Omitted, Result, Survey};
 
 type Names<'n> = BTreeMap<&'n str, &'n ListedName>;
 
 /// Subscriptions and special uses. After the cut-over those of the `settled` folders, and of names
-/// without a folder, are the user's and the operator's to change.
+/// without a folder, are the user's and the operator's to change. Gives what it has left out.
 pub(crate) async fn copy_names<S: MailService>(
     account: &Account<S>,
     survey: &Survey,
     settled: Option<&BTreeSet<String>>,
-) -> Result<()> {
+) -> Result<Vec<Omission>> {
     let names = account.names().await?;
     let here = Names::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
     let theirs = BTreeSet::from_iter(survey.folders.iter().map(|it| it.name.as_str()));
@@ -36,10 +36,25 @@ pub(crate) async fn copy_names<S: MailService>(
         let name = folder.to_owned();
         changes.push((folder, Change::SetUses { name, uses }));
     }
+    let mut left_out = Vec::new();
     for (name, change) in changes.into_iter().filter(|it| may_change(it.0)) {
-        (account.change(change).await).map_err(Error::in_folder(name))?;
+        let takes_uses = matches!(
+            change,
+            Change::SetUses {
+                uses: Uses::NONE,
+                ..
+            }
+        );
+        match account.change(change).await {
+            // The cluster's upgrade is not finished.
+            Err(Error::Refused(Refusal::Invalid(why))) if takes_uses => {
+                let what = format!("that folder {name:?} has no special use: {why}");
+                left_out.push(Omitted::Content.of(what));
+            }
+            answer => _ = answer.map_err(Error::in_folder(name))?,
+        }
     }
-    Ok(())
+    Ok(left_out)
 }
 
 /// A use is given before it is taken, so that a pass which breaks off drops none.

@@ -132,7 +132,7 @@ impl MigrationPass<'_> {
         for here in &plan.deletions {
             (delete(steps, here).await).map_err(Error::in_folder(&here.folder.name))?;
         }
-        copy_names(account, &survey, settled.as_ref()).await?;
+        (outcome.left_out).extend(copy_names(account, &survey, settled.as_ref()).await?);
         for folder in &mut plan.folders {
             let name = folder.source.name.clone();
             let filled = self

@@ -26,10 +26,7 @@ fn first_folders(inbox: FolderId, defaults: Vec<DefaultFolder>) -> Vec<FirstFold
     let numbered = [first].into_iter().chain(defaults).zip(inbox.0..=u32::MAX);
     Vec::from_iter(numbered.map(|(it, id)| FirstFolder {
         name: it.name,
-        named: Named {
-            id: FolderId(id),
-            uses: it.uses,
-        },
+        named: Named::new(FolderId(id), it.uses),
         is_subscribed: it.is_subscribed,
     }))
 }

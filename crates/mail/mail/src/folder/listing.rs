@@ -125,7 +125,8 @@ fn merge(mut folders: Vec<(Vec<u8>, Named)>, subscriptions: &[Vec<u8>]) -> Resul
 }
 
 /// A use that no folder was created with goes to the oldest that has a usual name for it. So it
-/// stays where it is when a second app creates a folder of its own.
+/// stays where it is when a second app creates a folder of its own. If that oldest was told to have none,
+/// no other gets it, since nobody has asked for another's mail to expire.
 fn give_usual_uses(folders: &mut [(Vec<u8>, Named)]) {
     for (usage, names) in USUAL_NAMES {
         if folders.iter().any(|(_, folder)| folder.uses.has(usage)) {
@@ -137,7 +138,9 @@ fn give_usual_uses(folders: &mut [(Vec<u8>, Named)]) {
         };
         let candidates =
             (folders.iter_mut()).filter(|(key, folder)| folder.uses == Uses::NONE && is_usual(key));
-        if let Some((_, oldest)) = candidates.min_by_key(|(_, folder)| folder.id.0) {
+        if let Some((_, oldest)) = candidates.min_by_key(|(_, folder)| folder.id.0)
+            && !oldest.has_no_use
+        {
             oldest.uses = usage;
         }
     }

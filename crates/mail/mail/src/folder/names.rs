@@ -12,9 +12,12 @@ use crate::folder::folders::id_after;
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
+use crate::schema::level;
 use crate::schema::{FolderState, Named, Tally, records};
-use crate::{BadName, INBOX, Refusal, SEPARATOR, Uses, canonical_name};
+use crate::{BadName, FolderId, INBOX, ListedName, Refusal, SEPARATOR, Uses, canonical_name};
 
+/// The format level from which a folder can have no use in spite of its name.
+const NO_USE_LEVEL: u64 = 5;
 /// For the folders, and again for the subscriptions. With these two limits one job can read all
 /// the names and one reply can hold them, so no listing shows half of a rename.
 pub(crate) const MAX_NAMES: u64 = 10_000;
@@ -64,6 +67,14 @@ impl Tally {
 }
 
 impl Named {
+    pub fn new(id: FolderId, uses: Uses) -> Self {
+        Self {
+            id,
+            uses,
+            has_no_use: false,
+        }
+    }
+
     /// Stores the name, and an empty folder for it.
     pub fn add(self, pages: &mut dyn WritePages, tree: Tree, name: &str) -> Result<()> {
         records::put(pages, tree, &NameList::Folders.key(name), &self)?;
@@ -110,7 +121,25 @@ impl Mailbox<'_> {
         let name = canonical_name(name);
         let Named { id, .. } = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
         let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
-        records::put(pages, tree, &key, &Named { id, uses })
+        let defies_name = uses == Uses::NONE && Uses::usual_for(&name) != Uses::NONE;
+        let has_no_use = defies_name && level::allows(pages, NO_USE_LEVEL)?;
+        records::put(
+            pages,
+            tree,
+            &key,
+            &Named {
+                id,
+                uses,
+                has_no_use,
+            },
+        )?;
+        let keeps_use = |it: &ListedName| it.name == name && it.uses != Uses::NONE;
+        if defies_name && !has_no_use && self.list_names(pages, false)?.iter().any(keeps_use) {
+            return Err(Stop::invalid(
+                "a folder of that name keeps its usual use until `candor upgrade finish`",
+            ));
+        }
+        Ok(())
     }
 
     /// A parent that was deleted stays so.
@@ -131,7 +160,7 @@ impl Mailbox<'_> {
         disk_space::require_for_names(pages, before, self.header.folders)?;
         let id = id_after(self.header.last_folder)?;
         self.header.last_folder = id;
-        Named { id, uses }.add(pages, tree, name)
+        Named::new(id, uses).add(pages, tree, name)
     }
 }
 

@@ -64,6 +64,8 @@ record! {
         1 => id: FolderId,
         /// Those that it was created with, or was given since.
         2 => uses: Uses,
+        /// It was told to have none, so its name gives it none. From level 5 on.
+        3 => has_no_use: bool,
     }
 
     #[derive(Clone, Copy, Debug, PartialEq)]

@@ -225,7 +225,7 @@ layouts! {
         has_long_change: from.take()?,
         last_login_day: 0, folder_skips: 0, timeline: Epoch(0),
     };
-    Named = |from| Self { id: FolderId(from.take()?), uses: Uses(from.take()?) };
+    Named = |from| Self::new(FolderId(from.take()?), Uses(from.take()?));
     FolderState = |from| Self {
         id: FolderId(from.take()?),
         uid_next: Uid(from.take()?),

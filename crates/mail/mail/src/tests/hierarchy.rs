@@ -310,3 +310,14 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
     assert!(pages <= MAX_JOB_PAGES / 8, "{pages}");
     assert!(postcard::to_stdvec(&reply).unwrap().len() < PIECE_BYTES / 8 * 9);
 }
+
+#[test]
+fn a_usual_name_gives_no_use_once_it_is_told_to_have_none() {
+    for (level, is_taken, shown) in [(4, false, Uses::JUNK), (5, true, Uses::NONE)] {
+        let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
+        let (name, uses) = (|| "Spam".to_owned(), Uses::NONE);
+        lone.must(ANN, Change::CreateFolder { name: name(), uses });
+        let answer = lone.change(ANN, Change::SetUses { name: name(), uses });
+        assert_eq!((answer.is_ok(), lone.names(ANN)[1].uses), (is_taken, shown));
+    }
+}
