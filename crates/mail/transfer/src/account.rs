@@ -10,12 +10,12 @@ use candor_mail::{Namespace, Opened, Phase};
 use candor_protocol::MailService;
 use tokio::time::{Instant, sleep};
 
+use crate::Omitted;
 use crate::source::find;
 use crate::steps::Steps;
 use crate::{
     Error, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary, Survey,
 };
-use crate::{Omission, Omitted};
 
 /// Long enough for a node to restart.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -161,15 +161,11 @@ impl<S: MailService> Account<S> {
         Ok((messages.into_iter().map(summary).collect(), next))
     }
 
-    /// What a Maildir has no place for.
-    pub async fn left_out_of_exports(&self) -> Result<Vec<Omission>> {
-        let Answer::Scripts(scripts) = self.query(Query::Scripts).await? else {
-            return Err(Error::BadAnswer("no scripts"));
-        };
-        let tell = |name| format!("the Sieve script {name:?}; ManageSieve gives it");
-        Ok(Vec::from_iter(
-            scripts.names.iter().map(|it| Omitted::Content.of(tell(it))),
-        ))
+    pub async fn script_names(&self) -> Result<Vec<String>> {
+        match self.query(Query::Scripts).await? {
+            Answer::Scripts(scripts) => Ok(scripts.names),
+            _ => Err(Error::BadAnswer("no scripts")),
+        }
     }
 
     async fn messages(&self, query: Query) -> Result<(Vec<Message>, Option<Uid>)> {

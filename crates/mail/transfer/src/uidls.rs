@@ -160,7 +160,7 @@ impl Pop3Source {
 
 impl<S: MailService> Account<S> {
     /// After a pass. A name that is kept already stays, though the source may no longer have its message.
-    pub async fn keep_uidls(&self, source: &mut Pop3Source) -> Result<Option<Omission>> {
+    pub async fn keep_uidls(&self, source: &mut Pop3Source) -> Result<Vec<Omission>> {
         let inbox = self.origins(&[INBOX.into()]).await?.pop();
         let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?.folder;
         let (validity, mut inventory) = (inbox.uid_validity, self.inventory(inbox.id).await?);
@@ -184,6 +184,7 @@ impl<S: MailService> Account<S> {
         for (digest, name) in digests.into_iter().zip(wanted.into_values()) {
             by_header.entry(digest).or_default().push_back(name);
         }
+        let mut unnamed = inventory.len();
         let mut rest = &inventory[..];
         while missing > 0
             && let batch @ [_, ..] = take_batch(&mut rest)
@@ -200,7 +201,7 @@ impl<S: MailService> Account<S> {
                     .and_then(VecDeque::pop_front)
                 {
                     kept.insert(mail.summary.uid, name.into());
-                    missing -= 1;
+                    (missing, unnamed) = (missing - 1, unnamed - 1);
                 }
             }
         }
@@ -211,7 +212,13 @@ impl<S: MailService> Account<S> {
         let what = format!(
             "the UIDLs of {missing} messages that POP3 lists and INBOX lacks. If they are new, run this again"
         );
-        Ok((missing > 0).then(|| Omitted::Content.of(what)))
+        let unlisted = format!(
+            "the UIDLs of {unnamed} messages that INBOX has and POP3 does not list, as with \
+             pop3_deleted_flag. POP3 clients will download them from here"
+        );
+        let missing = (missing > 0).then(|| Omitted::Content.of(what));
+        let unnamed = (unnamed > 0).then(|| Omitted::Identity.of(unlisted));
+        Ok(missing.into_iter().chain(unnamed).collect())
     }
 
     pub(crate) async fn store_uidls(&self, validity: UidValidity, kept: &Kept) -> Result<()> {

@@ -72,41 +72,48 @@ impl Extras {
     }
 
     /// Gives what it has left out.
-    pub async fn bring(
+    pub async fn bring_scripts(
         &self,
         entry: &Entry,
         credentials: &Credentials,
         account: &Account<Remote>,
         is_dry_run: bool,
     ) -> Result<Vec<Omission>> {
-        let mut left_out = Vec::new();
-        if let Some(origin) = &self.scripts {
-            let mut scripts = match origin {
-                ScriptOrigin::Server(server) => {
-                    SourceScripts::from_server(server, credentials).await
-                }
-                ScriptOrigin::Home(pattern) => {
-                    SourceScripts::from_home(entry.maildir(pattern)).await
-                }
+        let mut scripts = match &self.scripts {
+            Some(ScriptOrigin::Server(server)) => {
+                SourceScripts::from_server(server, credentials).await
             }
-            .map_err(concerning("Sieve scripts"))?;
-            self.check(&mut scripts).await?;
-            if !is_dry_run {
-                account.put_scripts(&mut scripts).await?;
+            Some(ScriptOrigin::Home(pattern)) => {
+                SourceScripts::from_home(entry.maildir(pattern)).await
             }
-            left_out = scripts.left_out;
+            None => return Ok(Vec::new()),
         }
-        if let Some(server) = &self.pop3 {
-            let keep = async {
-                let mut source = Pop3Source::connect(server, credentials).await?;
-                match is_dry_run {
-                    true => source.names().await.map(|_| None),
-                    false => account.keep_uidls(&mut source).await,
-                }
-            };
-            left_out.extend(keep.await.map_err(concerning("UIDLs"))?);
+        .map_err(concerning("Sieve scripts"))?;
+        self.check(&mut scripts).await?;
+        if !is_dry_run {
+            account.put_scripts(&mut scripts).await?;
         }
-        Ok(left_out)
+        Ok(scripts.left_out)
+    }
+
+    /// Gives what it has left out.
+    pub async fn bring_uidls(
+        &self,
+        credentials: &Credentials,
+        account: &Account<Remote>,
+        is_dry_run: bool,
+    ) -> Result<Vec<Omission>> {
+        let Some(server) = &self.pop3 else {
+            return Ok(Vec::new());
+        };
+        let keep = async {
+            let mut source = Pop3Source::connect(server, credentials).await?;
+            match is_dry_run {
+                true => source.names().await.map(|_| Vec::new()),
+                false => account.keep_uidls(&mut source).await,
+            }
+        };
+        keep.await.map_err(concerning("UIDLs"))
     }
 
     /// A node does that, since it depends on the node's settings.

@@ -6,6 +6,7 @@ mod from;
 mod give_up;
 mod hidden;
 mod namespace;
+mod parts;
 mod remote;
 mod report;
 mod salvage;
@@ -17,13 +18,14 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
-use candor_mail::{Address, ModSeq, Namespace};
+use candor_mail::{AccountPart, Address, ModSeq, Namespace};
 use candor_process::say;
 use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
 use candor_transfer::maildir::{MaildirSource, bring_uidls};
 use candor_transfer::{
-    Account, Comparison, Excluded, MigrationPass, Outcome, Progress, Source, Strictness, compare,
+    Account, Comparison, Excluded, MigrationPass, Omission, Outcome, Progress, Source, Strictness,
+    compare,
 };
 use tokio::task::JoinSet;
 
@@ -354,23 +356,54 @@ impl Migration {
             reads_all: self.options.compare_content,
             copy_is_maildir: false,
         };
-        let (credentials, is_dry_run) = (self.credentials(entry), self.options.dry_run);
-        let (mut outcome, comparison) = if is_dry_run {
+        let (mut outcome, comparison) = if self.options.dry_run {
             pass.dry_run(source, &account).await?
         } else {
             let outcome = pass.run(source, &account).await?;
             let comparison = compare(source, &mut account, &outcome, strictness).await?;
             (outcome, comparison)
         };
-        if let (Origin::Maildir(pattern), false) = (&self.origin, is_dry_run) {
-            let left_out = bring_uidls(entry.maildir(pattern), &account).await?;
-            outcome.left_out.extend(left_out);
+        for &part in AccountPart::ALL {
+            outcome
+                .left_out
+                .extend(self.bring(part, entry, &account).await?);
         }
-        let left_out = self.extras.bring(entry, &credentials, &account, is_dry_run);
-        outcome.left_out.extend(left_out.await?);
         if self.options.cuts_over(&outcome, &comparison) {
             account.cut_over().await?;
         }
         Ok((outcome, comparison))
+    }
+
+    /// After the pass over the folders. Gives what it has left out.
+    async fn bring(
+        &self,
+        part: AccountPart,
+        entry: &Entry,
+        account: &Account<Remote>,
+    ) -> candor_transfer::Result<Vec<Omission>> {
+        let (login, is_dry_run) = (&self.credentials(entry), self.options.dry_run);
+        match part {
+            // The pass has brought and compared these.
+            AccountPart::Namespace
+            | AccountPart::Folders
+            | AccountPart::SpecialUses
+            | AccountPart::Subscriptions => Ok(Vec::new()),
+            // No source shows these. `candor user import` brings the settings.
+            AccountPart::Settings
+            | AccountPart::Outbox
+            | AccountPart::HiddenMail
+            | AccountPart::HeldMail => Ok(Vec::new()),
+            AccountPart::Uidls => {
+                let mut left_out = Vec::new();
+                if let (Origin::Maildir(pattern), false) = (&self.origin, is_dry_run) {
+                    left_out.extend(bring_uidls(entry.maildir(pattern), account).await?);
+                }
+                left_out.extend(self.extras.bring_uidls(login, account, is_dry_run).await?);
+                Ok(left_out)
+            }
+            AccountPart::Scripts => {
+                (self.extras.bring_scripts(entry, login, account, is_dry_run)).await
+            }
+        }
     }
 }

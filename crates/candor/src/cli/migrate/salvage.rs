@@ -5,14 +5,15 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
+use candor_mail::{AccountPart, Change, Fate, Gap, HiddenMessage, ModSeq};
 use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
-use candor_mail::{Change, HiddenMessage, ModSeq, Redirect};
 use candor_process::say;
 use candor_protocol::MailService;
-use candor_transfer::maildir::{add_to_inbox, add_uidls, export};
+use candor_transfer::maildir::Draft;
 use candor_transfer::{Account, Error, KeptMail, Listing, Mail, Progress, Result, Source};
-use candor_transfer::{SourceFolder, Summary, Survey, Unsent};
+use candor_transfer::{SourceFolder, Summary, Survey};
 
+use super::parts::Parts;
 use super::remote::Remote;
 use super::report::{progress_bar, showing};
 use crate::cli::client::Client;
@@ -25,7 +26,7 @@ const TRIES: usize = 3;
 #[derive(clap::Args)]
 #[command(
     after_help = "Without --accept-data-loss it changes nothing in the cluster. Exit code 3 means that \
-    something was left out, and has not been given up."
+    something was left out or is lost. With --accept-data-loss, 0 means that the mailbox takes mail again."
 )]
 pub struct Salvage {
     address: Address,
@@ -71,14 +72,19 @@ impl Salvage {
             lost_flags: BTreeMap::new(),
             lost_messages: BTreeMap::new(),
         };
-        let progress = Progress::default();
-        let (unsent, lost_redirects) = source.outbox().await?;
-        let work = export(&mut source, &self.target, &progress);
-        let mut outcome = showing(&progress_bar(), &progress, work).await?;
-        for it in unsent {
-            add_to_inbox(&self.target, &it)?;
-            outcome.left_out.insert(it.omission());
+        let (draft, progress) = (Draft::begin(&self.target)?, Progress::default());
+        let mut parts = Parts::begin(source.account.clone(), &status).await?;
+        let work = draft.write_folders(&mut source, &progress);
+        let outcome = showing(&progress_bar(), &progress, work).await?;
+        for &part in AccountPart::ALL {
+            // The mail is out, so no failure here is worth more than a line.
+            if let Err(error) = parts.add(part, &draft).await {
+                parts
+                    .gaps
+                    .push(part.gap(Fate::LeftOut, format!("{part}, as {error}")));
+            }
         }
+        draft.publish().await?;
         let (messages, size) = (
             count(outcome.copied, "message"),
             ByteSize(outcome.copied_bytes),
@@ -87,80 +93,43 @@ impl Salvage {
             "wrote {messages} ({size}) to {}",
             self.target.display()
         ));
-        (outcome.left_out.iter()).for_each(|it| say(format_args!("left out: {it}")));
-        // The mail is out, so no failure here is worth more than a line.
-        match source.account.left_out_of_exports().await {
-            Ok(scripts) => (scripts.iter()).for_each(|it| say(format_args!("left out: {it}"))),
-            Err(_) => say("left out: any Sieve scripts"),
-        }
-        if super::export::may_have_uidls(&status)
-            && add_uidls(&self.target, &source.account).await.is_err()
-        {
-            say("left out: any UIDLs that a migration has stored");
-        }
-        if source.has_lost_subscriptions {
-            say("LOST: the subscriptions");
-        }
-        for (folder, uids) in &source.lost_entries {
-            let uids = Vec::from_iter(uids.iter().map(|it| it.to_string())).join(",");
-            say(format_args!("LOST: in {folder:?}, the UIDs {uids}"));
-        }
-        for (folder, messages) in &source.lost_flags {
-            say(format_args!(
-                "LOST: in {folder:?}, the later changes to the flags of {messages} messages"
-            ));
-        }
-        for folder in &source.lost_folders {
-            say(format_args!("LOST: the list of the messages in {folder:?}"));
-        }
-        for ((folder, uid), message) in &source.lost_messages {
-            let date = jiff::Timestamp::from_second(message.date.unix_seconds).unwrap_or_default();
-            let size = ByteSize(message.bytes);
-            say(format_args!(
-                "LOST: UID {} in {folder:?}, of {date} ({size})",
-                uid.0
-            ));
-        }
-        (lost_redirects.iter()).for_each(|it| say(format_args!("LOST: {it}")));
-        let hidden = unless_lost(source.account.hidden().await)?.unwrap_or_default();
-        super::export::tell_of_hidden(&hidden);
-        let lost_hidden = source.lost_among(hidden).await?;
-        for it in &lost_hidden {
-            say(format_args!(
-                "LOST: the hidden UID {} of {:?}",
-                it.id.uid().0,
-                it.folder
-            ));
+        let has_lost_index = source.has_lost_index()
+            || (parts.gaps.iter())
+                .any(|it| (it.part, it.fate) == (AccountPart::HiddenMail, Fate::Lost));
+        let left_out = outcome.left_out.into_iter();
+        let mut gaps =
+            Vec::from_iter(left_out.map(|it| AccountPart::Folders.gap(Fate::LeftOut, it.what)));
+        gaps.extend(parts.gaps.into_iter().chain(source.losses()));
+        gaps.iter().for_each(say);
+        let lost_hidden = source.lost_among(parts.hidden).await?;
+        for message in &lost_hidden {
+            let gap = AccountPart::HiddenMail.gap(Fate::Lost, name_of_hidden(message));
+            say(&gap);
+            gaps.push(gap);
         }
         if self.accept_data_loss {
-            let has_lost_index = source.has_lost_subscriptions
-                || !source.lost_folders.is_empty()
-                || !source.lost_flags.is_empty()
-                || !source.lost_entries.is_empty();
             let shown = source.lost_messages.into_keys().map(|(folder, uid)| {
                 (
                     format!("UID {} in {folder:?}", uid.0),
                     Change::GiveUp { folder, uid },
                 )
             });
-            let hidden = lost_hidden.iter().map(|it| {
-                let name = format!("the hidden UID {} of {:?}", it.id.uid().0, it.folder);
-                (name, Change::GiveUpHidden(it.id))
-            });
+            let hidden =
+                (lost_hidden.iter()).map(|it| (name_of_hidden(it), Change::GiveUpHidden(it.id)));
             let lost = Vec::from_iter(shown.chain(hidden));
             return super::give_up::run(client, &self.address, lost, has_lost_index).await;
         }
-        let is_whole = !source.has_lost_subscriptions
-            && source.lost_folders.is_empty()
-            && source.lost_flags.is_empty()
-            && source.lost_messages.is_empty()
-            && source.lost_entries.is_empty()
-            && lost_hidden.is_empty()
-            && lost_redirects.is_empty()
-            && outcome.left_out.is_empty();
-        anyhow::ensure!(is_whole, PartlySalvaged);
+        anyhow::ensure!(!gaps.iter().any(Gap::is_failure), PartlySalvaged);
         Ok(())
     }
+}
+
+fn name_of_hidden(message: &HiddenMessage) -> String {
+    format!(
+        "the hidden UID {} of {:?}",
+        message.id.uid().0,
+        message.folder
+    )
 }
 
 impl MailService for Impatient {
@@ -192,7 +161,7 @@ fn needs_lost_page(error: &Error) -> bool {
     matches!(error, Error::Refused(Refusal::Invalid(why)) if why == NEEDS_LOST_PAGE)
 }
 
-fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if needs_lost_page(&error) => Ok(None),
         other => other.map(Some),
@@ -200,21 +169,36 @@ fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 impl Readable {
-    /// What can be read of it, and the names of what can't.
-    async fn outbox(&self) -> Result<(Vec<Unsent>, Vec<String>)> {
-        let Some(outbox) = unless_lost(self.account.outbox().await)? else {
-            return Ok((Vec::new(), vec!["any redirects in the outbox".into()]));
-        };
-        let (mut unsent, mut lost) = (Vec::new(), Vec::new());
-        for queued in outbox {
-            let Redirect { to, sender, .. } = &queued.redirect;
-            let name = format!("the redirect to {to:?} of a message from {sender:?}");
-            match unless_lost(self.account.unsent(queued).await)? {
-                Some(it) => unsent.extend(it),
-                None => lost.push(name),
-            }
+    fn has_lost_index(&self) -> bool {
+        self.losses().len() > self.lost_messages.len()
+    }
+
+    /// One for each lost message, and for each other thing that is lost.
+    fn losses(&self) -> Vec<Gap> {
+        let mut lost = Vec::new();
+        for (folder, uids) in &self.lost_entries {
+            let uids = Vec::from_iter(uids.iter().map(|it| it.to_string())).join(",");
+            lost.push(format!("in {folder:?}, the UIDs {uids}"));
         }
-        Ok((Unsent::without_duplicates(unsent), lost))
+        for (folder, messages) in &self.lost_flags {
+            lost.push(format!(
+                "in {folder:?}, the later changes to the flags of {messages} messages"
+            ));
+        }
+        for folder in &self.lost_folders {
+            lost.push(format!("the list of the messages in {folder:?}"));
+        }
+        for ((folder, uid), message) in &self.lost_messages {
+            let date = jiff::Timestamp::from_second(message.date.unix_seconds).unwrap_or_default();
+            let size = ByteSize(message.bytes);
+            lost.push(format!("UID {} in {folder:?}, of {date} ({size})", uid.0));
+        }
+        let subscriptions = (self.has_lost_subscriptions)
+            .then(|| AccountPart::Subscriptions.gap(Fate::Lost, "the subscriptions"));
+        let mail = lost
+            .into_iter()
+            .map(|it| AccountPart::Folders.gap(Fate::Lost, it));
+        subscriptions.into_iter().chain(mail).collect()
     }
 
     /// Hidden mail is not exported, but a page that it has lost holds the mailbox like any other.

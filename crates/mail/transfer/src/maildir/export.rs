@@ -23,42 +23,71 @@ use crate::{Omitted, Unsent};
 
 const MAX_FILE_NAME_BYTES: usize = 255;
 
-/// `target` must be missing or empty. The Maildir takes that name only once it is whole and synced.
+/// A Maildir under a provisional name. It is removed if it is dropped before it is published.
+pub struct Draft {
+    path: PathBuf,
+    target: PathBuf,
+}
+
+impl Draft {
+    /// `target` must be missing or empty.
+    pub fn begin(target: &Path) -> Result<Self> {
+        if fs::read_dir(target).map_or(target.exists(), |mut entries| entries.next().is_some()) {
+            return Err(Error::file(target)("it exists, and is not an empty folder"));
+        }
+        let target = std::path::absolute(target).map_err(Error::file(target))?;
+        let name = target.file_name().unwrap_or_default().to_string_lossy();
+        let path = target.with_file_name(format!("{name}.unfinished-{}", std::process::id()));
+        let parent = path.parent().unwrap_or(&path);
+        fs::create_dir_all(parent).map_err(Error::file(parent))?;
+        (DirBuilder::new().mode(0o700).create(&path)).map_err(Error::file(&path))?;
+        Ok(Self { path, target })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// With their mail, and the subscriptions.
+    pub async fn write_folders(
+        &self,
+        source: &mut impl Source,
+        progress: &Progress,
+    ) -> Result<Outcome> {
+        write(source, &self.path, progress).await
+    }
+
+    /// Syncs it, and gives it its name. Nothing can be added after that.
+    pub async fn publish(self) -> Result<()> {
+        off_thread(move || self.rename().map_err(Error::file(&self.path))).await
+    }
+
+    fn rename(&self) -> io::Result<()> {
+        rustix::fs::syncfs(File::open(&self.path)?)?;
+        fs::rename(&self.path, &self.target)?;
+        File::open(self.target.parent().unwrap_or(&self.target))?.sync_all()
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.path);
+    }
+}
+
+/// Writes a Maildir of folders and subscriptions alone.
 pub async fn export(
     source: &mut impl Source,
     target: &Path,
     progress: &Progress,
 ) -> Result<Outcome> {
-    if fs::read_dir(target).map_or(target.exists(), |mut entries| entries.next().is_some()) {
-        return Err(Error::file(target)("it exists, and is not an empty folder"));
-    }
-    let target = std::path::absolute(target).map_err(Error::file(target))?;
-    let name = target.file_name().unwrap_or_default().to_string_lossy();
-    let draft = target.with_file_name(format!("{name}.unfinished-{}", std::process::id()));
-    let parent = draft.parent().unwrap_or(&draft).to_owned();
-    fs::create_dir_all(&parent).map_err(Error::file(&parent))?;
-    (DirBuilder::new().mode(0o700).create(&draft)).map_err(Error::file(&draft))?;
-    let written = async {
-        let outcome = write(source, &draft, progress).await?;
-        let root = draft.clone();
-        let publish = move || {
-            let directory = File::open(&root)?;
-            rustix::fs::syncfs(&directory)?;
-            fs::rename(&root, &target)?;
-            File::open(&parent)?.sync_all()
-        };
-        off_thread(publish)
-            .await
-            .map_err(Error::file::<io::Error>(&draft))?;
-        Ok(outcome)
-    };
-    written
-        .await
-        .inspect_err(|_| _ = fs::remove_dir_all(&draft))
+    let draft = Draft::begin(target)?;
+    let outcome = draft.write_folders(source, progress).await?;
+    draft.publish().await.map(|()| outcome)
 }
 
 /// Gives an exported Maildir a message that no folder has. Its server will take it for new mail.
-pub fn add_to_inbox(root: &Path, unsent: &Unsent) -> Result<()> {
+pub fn add_to_inbox(draft: &Draft, unsent: &Unsent) -> Result<()> {
     let Some(content) = &unsent.only_copy else {
         return Ok(());
     };
@@ -68,14 +97,8 @@ pub fn add_to_inbox(root: &Path, unsent: &Unsent) -> Result<()> {
         seconds.max(0),
         u128::from_be_bytes(id.0)
     );
-    let [draft, path] = ["tmp", "new"].map(|part| root.join(part).join(&name));
-    let add = || {
-        write_message(&draft, content, seconds)?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, &path)?;
-        File::open(root.join("new"))?.sync_all()
-    };
-    add().map_err(Error::file::<io::Error>(&path))
+    let path = draft.path.join("new").join(name);
+    write_message(&path, content, seconds).map_err(Error::file(&path))
 }
 
 async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Result<Outcome> {

@@ -100,12 +100,18 @@ impl UidList {
     }
 }
 
-/// The `P` fields of a `dovecot-uidlist`.
+/// The `P` fields of a `dovecot-uidlist`. An empty one stands for the file's name.
 pub(super) fn parse_uidls(text: &str) -> Kept {
     let entry = |line: &str| {
-        let mut fields = line.split_once(" :")?.0.split(' ');
+        let (fields, file) = line.split_once(" :")?;
+        let mut fields = fields.split(' ');
         let uid = Uid(fields.next()?.parse().ok()?);
         let name = fields.find_map(|it| it.strip_prefix('P'))?;
+        let name = if name.is_empty() {
+            base_name(file)
+        } else {
+            name
+        };
         uidls::is_name(name).then(|| (uid, name.into()))
     };
     text.lines().filter_map(entry).collect()

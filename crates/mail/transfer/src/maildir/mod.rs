@@ -9,7 +9,7 @@ mod survey;
 mod uidls;
 
 pub(crate) use directory::{Directory, is_stray_byte};
-pub use export::{add_to_inbox, export};
+pub use export::{Draft, add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;
 pub use uidls::{add_uidls, bring_uidls};

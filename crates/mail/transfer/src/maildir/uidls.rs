@@ -1,24 +1,24 @@
 //! POP3's names for messages, as INBOX's `dovecot-uidlist` can hold them.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 
 use candor_mail::{INBOX, Refusal, Uid};
 use candor_protocol::MailService;
 use candor_protocol::pop3::uidls::usual;
 
 use super::format::{UID_LIST, parse_uidls};
-use super::{Directory, UidList};
+use super::survey::survey;
+use super::{Directory, Draft, UidList};
 use crate::pump::off_thread;
-use crate::{Account, Error, Omission, Omitted, Result};
+use crate::{Account, Error, Excluded, Omission, Omitted, Result};
 
 /// After a pass. A name that is kept already stays.
 pub async fn bring_uidls(
     root: PathBuf,
     account: &Account<impl MailService>,
 ) -> Result<Option<Omission>> {
-    let text = off_thread(move || Directory::root(&root)?.read_text(UID_LIST)).await?;
+    let text = off_thread(move || list_of_inbox(&Directory::root(&root)?)).await?;
     let mut kept = parse_uidls(&text.unwrap_or_default());
     if kept.is_empty() {
         return Ok(None);
@@ -46,27 +46,34 @@ pub async fn bring_uidls(
     Ok(None)
 }
 
-/// Gives an exported Maildir the UIDLs that a migration has stored. Dovecot prefers those to its own format.
-pub async fn add_uidls(root: &Path, account: &Account<impl MailService>) -> Result<()> {
-    let (path, draft) = (root.join(UID_LIST), root.join("tmp").join(UID_LIST));
+/// INBOX may have a directory of its own.
+fn list_of_inbox(root: &Directory) -> Result<Option<String>> {
+    let folders = survey(root, &Excluded::default(), None)?.folders;
+    let inbox = folders.iter().find(|it| it.name == INBOX);
+    inbox.map_or(Ok(None), |it| {
+        root.descend(&it.source_name)?.read_text(UID_LIST)
+    })
+}
+
+/// Writes down the UIDL that each message of INBOX has here. Dovecot prefers those to its own format,
+/// which may be another than the usual one.
+pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Result<()> {
+    let (path, next) = (
+        draft.path().join(UID_LIST),
+        draft.path().join("tmp").join(UID_LIST),
+    );
     let text = fs::read_to_string(&path).map_err(Error::file(&path))?;
-    let list = UidList::parse(&text).map_err(Error::file(&path))?;
-    let kept = account.kept_uidls(list.validity).await?;
-    if kept.is_empty() {
-        return Ok(());
-    }
+    let validity = UidList::parse(&text).map_err(Error::file(&path))?.validity;
+    let kept = account.kept_uidls(validity).await?;
     let with_uidl = |line: &str| {
-        let (uid, rest) = line.split_once(' ')?;
-        let uidl = kept.get(&Uid(uid.parse().ok()?))?;
-        Some(format!("{uid} P{uidl} {rest}"))
+        let (uid, name) = line.split_once(" :")?;
+        let uid = Uid(uid.parse().ok()?);
+        let usual = usual(validity, uid);
+        let uidl = kept.get(&uid).map_or(&usual[..], |it| it.as_bytes());
+        Some(format!("{} P{} :{name}", uid.0, str::from_utf8(uidl).ok()?))
     };
     let lines = text.split_inclusive('\n');
     let text = String::from_iter(lines.map(|it| with_uidl(it).unwrap_or_else(|| it.into())));
-    let replace = || {
-        fs::write(&draft, text)?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, &path)?;
-        File::open(root)?.sync_all()
-    };
-    replace().map_err(Error::file::<io::Error>(&path))
+    // A salvage goes on if this fails, so the list must stay whole.
+    (fs::write(&next, text).and_then(|()| fs::rename(&next, &path))).map_err(Error::file(&path))
 }

@@ -1,0 +1,126 @@
+//! What `candor user export` and `candor user salvage` do with each part of an account, beside its folders.
+
+use candor_admin_api::status::ClusterStatus;
+use candor_mail::{AccountPart, Fate, Gap, HiddenMessage, Namespace, Redirect, Uses};
+use candor_protocol::MailService;
+use candor_protocol::imap::spelling::USES;
+use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
+use candor_transfer::maildir::{Draft, add_to_inbox, add_uidls};
+use candor_transfer::{Account, Result, Unsent};
+
+use super::salvage::unless_lost;
+
+pub struct Parts<S> {
+    account: Account<S>,
+    may_have_uidls: bool,
+    unsent: Vec<Unsent>,
+    /// What could be listed of the mail that passes have hidden and holds have kept.
+    pub hidden: Vec<HiddenMessage>,
+    pub gaps: Vec<Gap>,
+}
+
+impl<S: MailService> Parts<S> {
+    /// Before the folders are read, since mail moves into them from the outbox and from among the hidden.
+    pub async fn begin(account: Account<S>, status: &ClusterStatus) -> Result<Self> {
+        let mut parts = Self {
+            account,
+            may_have_uidls: (status.nodes.iter()).any(|it| it.level >= Some(KEPT_UIDLS_LEVEL)),
+            unsent: Vec::new(),
+            hidden: Vec::new(),
+            gaps: Vec::new(),
+        };
+        parts.read_outbox().await?;
+        if unless_lost(parts.account.list_hidden(&mut parts.hidden).await)?.is_none() {
+            let what = "the rest of the list of hidden and kept mail";
+            parts
+                .gaps
+                .push(AccountPart::HiddenMail.gap(Fate::Lost, what));
+        }
+        Ok(parts)
+    }
+
+    async fn read_outbox(&mut self) -> Result<()> {
+        let lost = |what: String| AccountPart::Outbox.gap(Fate::Lost, what);
+        let Some(outbox) = unless_lost(self.account.outbox().await)? else {
+            self.gaps.push(lost("any redirects in the outbox".into()));
+            return Ok(());
+        };
+        let mut unsent = Vec::new();
+        for queued in outbox {
+            let Redirect { to, sender, .. } = &queued.redirect;
+            let name = format!("the redirect to {to:?} of a message from {sender:?}");
+            match unless_lost(self.account.unsent(queued).await)? {
+                Some(it) => unsent.extend(it),
+                None => self.gaps.push(lost(name)),
+            }
+        }
+        self.unsent = Unsent::without_duplicates(unsent);
+        Ok(())
+    }
+
+    /// Once the draft has its folders: adds the part to it, or notes what it lacks.
+    pub async fn add(&mut self, part: AccountPart, draft: &Draft) -> Result<()> {
+        let mut note = |fate, what: String| self.gaps.push(part.gap(fate, what));
+        let kept = self.hidden.iter().filter(|it| it.id.is_kept_by_hold());
+        match part {
+            AccountPart::Folders | AccountPart::Subscriptions => {}
+            // They belong in the next server's database of users.
+            AccountPart::Settings => {}
+            AccountPart::Namespace => {
+                let namespace = self.account.namespace().await?;
+                if namespace != Namespace::PLAIN {
+                    note(
+                        Fate::Elsewhere,
+                        format!("Dovecot must serve it with {namespace}"),
+                    );
+                }
+            }
+            AccountPart::SpecialUses => {
+                let folders = self.account.survey_with(false).await?.folders;
+                for folder in folders.iter().filter(|it| it.uses != Uses::NONE) {
+                    let uses = USES.iter().filter(|it| folder.uses.has(it.0));
+                    let (name, uses) =
+                        (&folder.name, Vec::from_iter(uses.map(|it| it.1)).join(" "));
+                    note(
+                        Fate::Elsewhere,
+                        format!("Dovecot's config must give {name:?} the special use {uses}"),
+                    );
+                }
+            }
+            AccountPart::Outbox => {
+                for unsent in &self.unsent {
+                    add_to_inbox(draft, unsent)?;
+                    note(Fate::LeftOut, unsent.omission().what);
+                }
+            }
+            AccountPart::Uidls => {
+                if self.may_have_uidls {
+                    add_uidls(draft, &self.account).await?;
+                }
+            }
+            AccountPart::Scripts => {
+                for name in self.account.script_names().await? {
+                    note(
+                        Fate::LeftOut,
+                        format!("the Sieve script {name:?}; ManageSieve gives it"),
+                    );
+                }
+            }
+            AccountPart::HiddenMail => {
+                if let count @ 1.. = self.hidden.len() - kept.count() {
+                    note(
+                        Fate::LeftOut,
+                        format!("{count} that a migration has hidden; see `candor user hidden`"),
+                    );
+                }
+            }
+            AccountPart::HeldMail => {
+                if let count @ 1.. = kept.count() {
+                    let what = format!("not exported: {count} that a legal hold has kept");
+                    note(Fate::Elsewhere, what + "; see `candor hold export`");
+                }
+            }
+        }
+        Ok(())
+    }
+}

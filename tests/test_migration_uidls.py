@@ -1,0 +1,48 @@
+"""A POP3 client knows its mail again after a move either way, or the report says that it will not."""
+
+import contextlib
+
+import test_migration_reports
+from harness import mail
+from harness.pop3 import Pop3, dovecot_with_pop3
+from test_migration_reports import MAILDIR, USER
+
+
+def uidls(server, user=USER):
+    with contextlib.closing(Pop3(server, user)) as session:
+        return list(session.listing("UIDL").values())
+
+
+class Uidls(test_migration_reports.Moving):
+    def with_pop3(self, more):
+        dovecot = dovecot_with_pop3(self.folder, location=MAILDIR, more=more)
+        self.addCleanup(dovecot.destroy)
+        return dovecot.start()
+
+    def uidls_from(self, inbox, field):
+        maildir = self.folder / "Maildir"
+        (maildir / inbox / "cur").mkdir(parents=True)
+        (maildir / inbox / "cur/17.old:2,S").write_bytes(mail.message("a"))
+        (maildir / inbox / "dovecot-uidlist").write_text(f"3 V7 N2\n1 {field} :17.old\n")
+        self.assertEqual(self.migrate(maildir), (0, "identical"))
+        return uidls(self.node.entry["pop3"])
+
+    def test_an_empty_field_stands_for_the_files_name(self):
+        self.assertEqual(self.uidls_from("", "P"), ["17.old"])
+
+    def test_an_inbox_may_have_a_directory_of_its_own(self):
+        self.assertEqual(self.uidls_from(".INBOX", "Pknown"), ["known"])
+
+    def test_mail_that_the_sources_pop3_hides_is_reported(self):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
+        for flags in ("(Popped)", "()"):
+            dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "renumbered"))
+        self.assertIn("1 messages that INBOX has and POP3 does not list", self.report["left_out"][0])
+
+    def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
+        for number in range(4):
+            self.node.imap(USER).ok("APPEND INBOX", mail.message(number))
+        dovecot = self.with_pop3("pop3_uidl_format = UID%u-%v\n")
+        self.export(dovecot)
+        self.assertEqual(uidls(dovecot.pop3), uidls(self.node.entry["pop3"]))
