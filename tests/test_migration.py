@@ -84,7 +84,9 @@ class MovingInAndOut(MigrationCase):
         files = apps.files()
         back = self.dovecot(location=MAILDIR, namespace=moving.SENT)
         result = self.cluster.command("user export", USER, back.home / "users" / USER / "Maildir")
-        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        lacking = [line.strip() for line in result.stdout.splitlines() if line.startswith(" ")]
+        hidden = "left out: 17 that a migration has hidden; see `candor user hidden`"
+        self.assertEqual((result.returncode, lacking), (1, [hidden]), result.stdout + result.stderr)
         back.adopt(USER)
         self.assertEqual((apps.sync(back.address), apps.files()), ([0, 0], files))
         self.assertEqual(everything(back.imap(USER), modseqs=False), everything(self.here(), modseqs=False))
