@@ -2,7 +2,7 @@
 //!
 //! A transfer can't tell a user's expunges at the source from a purge of the source. So it destroys
 //! nothing: an entry leaves its folder for a list that no session sees and no quota counts, and
-//! keeps its reference to the stored message until it is put back or its time is up.
+//! keeps its reference to the stored message until it is put back or an operator destroys it.
 
 use std::ops::Bound;
 
