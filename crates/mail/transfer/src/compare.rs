@@ -6,6 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use candor_mail::UidValidity;
 
+use crate::guesses::is_same_message;
 use crate::maildir::with_crlf;
 use crate::pump::take_batch;
 use crate::source::same_flags;
@@ -153,7 +154,7 @@ async fn compare_folder(
                 true => with_crlf(mail.content),
                 false => mail.content,
             };
-            if copies.get(&mail.summary.uid) != Some(&content) {
+            if !(copies.get(&mail.summary.uid)).is_some_and(|it| is_same_message(it, &content)) {
                 count("with other content", &mail.summary);
             }
         }

@@ -59,12 +59,12 @@ pub struct Outcome {
 }
 
 #[derive(Default)]
-struct Delta {
+pub(crate) struct Delta {
     new: Vec<Summary>,
-    updates: Vec<Update>,
+    pub updates: Vec<Update>,
     /// Their UIDs may name other messages than they do here.
     doubtful: Vec<Summary>,
-    expunged: Vec<Summary>,
+    pub expunged: Vec<Summary>,
 }
 
 impl MigrationPass<'_> {
@@ -231,7 +231,7 @@ impl MigrationPass<'_> {
     }
 
     /// Sessions may have seen the UIDs below `shown`, so none of those can be added.
-    fn delta(
+    pub(crate) fn delta(
         &self,
         listing: &Listing,
         inventory: &[Summary],

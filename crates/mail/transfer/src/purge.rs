@@ -13,9 +13,7 @@ pub(crate) async fn check_source_has_mail<S: MailService>(
     steps: &Steps<S>,
     plan: &mut Plan,
 ) -> Result<()> {
-    let here = plan.folders.iter().flat_map(|it| &it.here);
-    let here = here.chain(&plan.deletions).filter(|it| !is_discarded(it));
-    let had: u64 = here.map(|it| u64::from(it.folder.messages)).sum();
+    let had = messages_here(plan);
     if had == 0 {
         return Ok(());
     }
@@ -37,8 +35,18 @@ pub(crate) async fn check_source_has_mail<S: MailService>(
             return Ok(());
         }
     }
-    Err(Error::Clashes(vec![format!(
+    Err(no_mail_at_source(had))
+}
+
+pub(crate) fn messages_here(plan: &Plan) -> u64 {
+    let here = plan.folders.iter().flat_map(|it| &it.here);
+    let here = here.chain(&plan.deletions).filter(|it| !is_discarded(it));
+    here.map(|it| u64::from(it.folder.messages)).sum()
+}
+
+pub(crate) fn no_mail_at_source(had: u64) -> Error {
+    Error::Clashes(vec![format!(
         "the source has no mail, so the {had} messages here may be the only copy. \
          Take it off the list, or --allow-deletions hides them"
-    )]))
+    )])
 }

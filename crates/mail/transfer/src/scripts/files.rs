@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use candor_mail::MAX_SCRIPT_BYTES;
 
 use super::{SourceScripts, check_count};
-use crate::Result;
 use crate::maildir::Directory;
 use crate::pump::off_thread;
+use crate::{Omitted, Result};
 
 const ACTIVE: &str = ".dovecot.sieve";
 const FOLDER: &str = "sieve";
@@ -48,7 +48,21 @@ impl SourceScripts {
                 scripts.active = Some(UNNAMED.into());
                 scripts.read_file(home, ACTIVE, UNNAMED);
             }
-            _ => {}
+            // Pigeonhole's `active=` may give the link any name.
+            None => {
+                for name in home.names()? {
+                    if home
+                        .link_target(&name)?
+                        .as_deref()
+                        .is_some_and(|it| is_own(&it))
+                    {
+                        scripts.left_out.push(Omitted::Content.of(format!(
+                            "which Sieve script is active. If the link {name:?} tells that, copy it to {ACTIVE}"
+                        )));
+                    }
+                }
+            }
+            Some(_) => {}
         }
         Ok(scripts)
     }
