@@ -4,8 +4,9 @@ import contextlib
 import subprocess
 
 from harness import mail
+from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.cluster import CANDOR, address
+from harness.cluster import CANDOR, PASSWORD, address
 from harness.disk import PAGE_BYTES, Pages
 from harness.lying import NO_SCRUBBING
 from harness.moving import names
@@ -130,3 +131,37 @@ class Exports(ClusterCase):
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", "--accept-data-loss", seconds=200)
         self.assertIn("LOST: the rest of the list of hidden and kept mail", result.stdout)
         self.assertIn("nothing was given up", result.stderr)
+
+
+class Restores(ArchiveCase):
+    def order(self, *words):
+        self.cluster.command(*words).check_returncode()
+
+    def test_a_restore_brings_or_names_every_part_and_a_second_run_changes_nothing(self):
+        self.start(databases=1, users=1)
+        give_every_part(self)
+        then = moment()
+        self.order("hold release", USER)
+        self.order("user delete", USER)
+        for _ in range(2):
+            result = self.cluster.command("user restore", USER, "--at", then)
+            self.assertNotEqual(result.returncode, 0)
+            self.assertRegex(result.stdout + result.stderr, "(?s)former POP3 server.*legal hold.* 1 in all")
+            inbox = {"INBOX": [FIRST, THIRD, UNSENT, HIDDEN]}
+            self.assertEqual(shown(self.cluster, USER), (COPIED[0] | inbox, *COPIED[1:]))
+
+    def test_no_folder_expires_after_a_restore_that_did_not_before(self):
+        node = self.start(databases=1, users=1).living()
+        for folder in ("Spam", "Trash"):
+            node.imap(USER).ok(f"CREATE {folder}")
+            node.imap(USER).ok(f"APPEND {folder}", mail.message(folder))
+            self.order("user special-use", USER, folder, "none")
+        self.order("user namespace", USER, "--separator", ".")
+        then = moment()
+        self.order("user delete", USER)
+        self.order("user default-folders", "Spam=junk")
+        node.admin("POST", "/v1/users", {"address": USER, "password": PASSWORD})
+        result = self.cluster.command("user restore", USER, "--at", then, "--same-owner")
+        uses = {name: attributes & {"\\Junk", "\\Trash"} for name, _, attributes in names(node.imap(USER), "LIST")}
+        self.assertEqual(uses, {"INBOX": set(), "Spam": set(), "Trash": set()})
+        self.assertIn("separator '.'", result.stdout + result.stderr)

@@ -5,8 +5,9 @@ An export exited with 0 without hidden mail.
 
 **Cause.** Each command had its own list of what an account has, and another for its exit code.
 
-**Fix.** Export, salvage and migration match on `AccountPart` without a wildcard. Export and salvage share that code, and both their lines and their exit codes come from its `Gap`s.
+**Fix.** Export, salvage, migration, `user restore` and `put-back` match on `AccountPart` without a wildcard. Export and salvage share that code, and both their lines and their exit codes come from its `Gap`s.
 What a legal hold has kept is named but is no failure, since its owner had deleted it, and `hold export` is for that.
+A restore into an account that was added again names a lost namespace, and no longer lets a default folder's use expire the mail that it puts there.
 
 **Cost.** The export of an account with hidden mail exits with 1 until that is put back or destroyed.
 

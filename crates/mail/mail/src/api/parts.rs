@@ -13,7 +13,7 @@ macro_rules! parts {
         }
 
         impl AccountPart {
-            /// In the order in which they are copied.
+            /// In the order in which they are copied. Hidden and held mail come last, since no quota has counted them.
             pub const ALL: &[Self] = &[$(Self::$part,)*];
         }
     };

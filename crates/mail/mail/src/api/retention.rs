@@ -43,7 +43,7 @@ pub fn expiring_folders(names: Vec<ListedName>) -> impl Iterator<Item = ListedNa
     expiring.take(MAX_EXPIRING_FOLDERS)
 }
 
-pub(crate) fn can_expire(uses: Uses) -> bool {
+pub fn can_expire(uses: Uses) -> bool {
     matches!(uses, Uses::TRASH | Uses::JUNK)
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Address, Change, Folder, Refusal, SEPARATOR, Uses};
+use candor_mail::{Address, Change, Folder, ListedName, Refusal, SEPARATOR, Uses, can_expire};
 
 use super::comparing::is_in;
 use super::fenced::Fenced;
@@ -80,6 +80,21 @@ pub(super) fn uses_of(
     uses
 }
 
+/// Gives its old uses to each folder that would expire now and did not then, such as a default folder of its name.
+pub(super) fn changes_that_spare_mail(old: &Inventory, now: &[ListedName]) -> Vec<Change> {
+    let expiring = BTreeSet::from_iter(
+        now.iter()
+            .filter(|it| can_expire(it.uses))
+            .map(|it| &it.name),
+    );
+    let spared = (old.names.iter())
+        .filter(|it| it.is_folder && !can_expire(it.uses) && expiring.contains(&it.name));
+    Vec::from_iter(spared.map(|it| Change::SetUses {
+        name: it.name.clone(),
+        uses: it.uses,
+    }))
+}
+
 /// Returns false if there is one of that name.
 pub(super) async fn create_folder(
     service: &Fenced,
@@ -97,6 +112,17 @@ pub(super) async fn create_folder(
         Err(Refusal::FolderExists) => false,
         created => created.map(|_| true)?,
     };
+    // If no folder had the use that its name gives, it had been told to have none.
+    let usual = Uses::usual_for(&folder.name);
+    if is_new
+        && uses == Uses::NONE
+        && usual != Uses::NONE
+        && !old.names.iter().any(|it| it.uses.has(usual))
+    {
+        service
+            .change(user, Change::SetUses { name: name(), uses })
+            .await?;
+    }
     if is_new && listed.is_some_and(|it| it.is_subscribed) {
         service
             .change(user, Change::Subscribe { name: name() })

@@ -22,7 +22,7 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use candor_archive::UnixMs;
 use candor_mail::{AccountId, Address, Answer, Change, Folder, Refusal};
-use candor_mail::{INBOX, Revival, ScriptEdit};
+use candor_mail::{AccountPart, INBOX, Query, Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +32,10 @@ use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
 use comparing::{find_gone, inventories};
 use fenced::Fenced;
-use folders::{create_folder, find_again, homes, those_with_mail_first, uses_of};
-use reader::{Message, Reader};
+use folders::{
+    changes_that_spare_mail, create_folder, find_again, homes, those_with_mail_first, uses_of,
+};
+use reader::{Inventory, Message, Reader};
 
 /// Bounds the memory, and spares runs through this node being [`Fenced`] off by each other.
 static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -181,80 +183,111 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
             (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
         }
     }
-    // Otherwise its own outbox has seen to them.
-    if is_made_anew || !is_same_timeline {
-        for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-            put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
-            (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
-            done.unsent_redirects += 1;
-        }
-    }
-    if is_made_anew {
-        let renamed = old
-            .folders
-            .iter()
-            .filter(|it| as_it_is_now(it).is_some_and(|now| now.name != it.name));
-        let subscribed = present.names.iter().filter(|it| it.is_subscribed);
-        let mut settled = BTreeSet::from_iter(
-            renamed
-                .map(|it| &it.name)
-                .chain(subscribed.map(|it| &it.name)),
-        );
-        settled.extend(
-            done.folders_created
-                .iter()
-                .chain(done.folders_left_out.iter().map(|it| &it.0)),
-        );
-        for listed in old
-            .names
-            .iter()
-            .filter(|it| it.is_subscribed && !settled.contains(&it.name))
-        {
-            let name = listed.name.clone();
-            match service.change(user, Change::Subscribe { name }).await {
-                Err(why @ Refusal::OverLimit(_)) => {
-                    (done.not_restored)
-                        .push(format!("the subscription to {:?}: {why}", listed.name));
+    // An account that has lived on has sent its redirects, and has its hidden mail unless that was to go.
+    let has_broken_off = is_made_anew || !is_same_timeline;
+    let mut held = Vec::new();
+    for part in AccountPart::ALL {
+        match part {
+            // They are back by now.
+            AccountPart::Settings | AccountPart::Folders => {}
+            AccountPart::Namespace if is_made_anew => {
+                let was = then.ask(Query::Namespace).await?;
+                if revival == Revival::Taken
+                    && was != now.ask(Query::Namespace).await?
+                    && let Answer::Namespace(was) = was
+                {
+                    (done.not_restored).push(format!("its {was}; see `candor user namespace`"));
                 }
-                other => _ = other?,
             }
-        }
-        if then.has_kept_uidls().await? {
-            let uidls = "the names that a former POP3 server gave to its messages. POP3 apps will fetch them again";
-            done.not_restored.push(uidls.to_owned());
-        }
-    }
-    restore_scripts(
-        (&service, user),
-        (&mut then, &mut now),
-        is_made_anew,
-        &mut done,
-    )
-    .await?;
-    // Last, since no quota had counted it. An account that has lived on still has it, or let it expire.
-    if is_made_anew || !is_same_timeline {
-        let has_lost_hold = hidden::is_held(&mut then).await? && !hidden::is_held(&mut now).await?;
-        let mut kept = 0;
-        for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
-            if !gone.is_kept_by_hold() {
-                gone.put_back(&service, &budget, user, &mut then).await??;
-                (done.messages, done.bytes) = (done.messages + 1, done.bytes + gone.message.bytes);
-                done.unhidden += 1;
-            } else if hidden::is_held(&mut now).await? {
-                gone.keep_again(&service, &budget, user, &mut then)
-                    .await??;
-            } else {
-                kept += 1;
+            AccountPart::SpecialUses if is_made_anew => {
+                for change in changes_that_spare_mail(&old, &now.folders().await?.0) {
+                    service.change(user, change).await?;
+                }
             }
-        }
-        if has_lost_hold {
-            done.not_restored.push(format!(
-                "its legal hold, and the messages that it had kept, {kept} in all. To have them, run \
-                 `candor hold place`, and then this again"
-            ));
+            AccountPart::Outbox if has_broken_off => {
+                for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
+                    put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
+                    (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
+                    done.unsent_redirects += 1;
+                }
+            }
+            AccountPart::Subscriptions if is_made_anew => {
+                let renamed = (old.folders.iter())
+                    .filter(|it| as_it_is_now(it).is_some_and(|now| now.name != it.name));
+                let subscribed = present.names.iter().filter(|it| it.is_subscribed);
+                let settled = (renamed.map(|it| &it.name)).chain(subscribed.map(|it| &it.name));
+                let settled = settled.cloned().collect();
+                restore_subscriptions((&service, user), &old, settled, &mut done).await?;
+            }
+            AccountPart::Uidls if is_made_anew => {
+                if then.has_kept_uidls().await? {
+                    let uidls = "the names that a former POP3 server gave to its messages. POP3 apps will fetch them again";
+                    done.not_restored.push(uidls.to_owned());
+                }
+            }
+            AccountPart::Scripts => {
+                let readers = (&mut then, &mut now);
+                restore_scripts((&service, user), readers, is_made_anew, &mut done).await?;
+            }
+            AccountPart::HiddenMail if has_broken_off => {
+                let mut hidden = hidden::find_gone((&mut then, &old), (&mut now, &present)).await?;
+                held.extend(hidden.extract_if(.., |it| it.is_kept_by_hold()));
+                for gone in hidden {
+                    gone.put_back(&service, &budget, user, &mut then).await??;
+                    (done.messages, done.bytes) =
+                        (done.messages + 1, done.bytes + gone.message.bytes);
+                    done.unhidden += 1;
+                }
+            }
+            AccountPart::HeldMail if has_broken_off => {
+                if hidden::is_held(&mut now).await? {
+                    for gone in &held {
+                        gone.keep_again(&service, &budget, user, &mut then)
+                            .await??;
+                    }
+                } else if hidden::is_held(&mut then).await? {
+                    done.not_restored.push(format!(
+                        "its legal hold, and the messages that it had kept, {} in all. To have them, run \
+                         `candor hold place`, and then this again",
+                        held.len()
+                    ));
+                }
+            }
+            // The account still has its own.
+            AccountPart::Namespace
+            | AccountPart::SpecialUses
+            | AccountPart::Outbox
+            | AccountPart::Subscriptions
+            | AccountPart::Uidls
+            | AccountPart::HiddenMail
+            | AccountPart::HeldMail => {}
         }
     }
     Ok(done)
+}
+
+/// But for the `settled` names, and those of the folders that this run has made or left out.
+async fn restore_subscriptions(
+    (service, user): (&Fenced, &Address),
+    old: &Inventory,
+    mut settled: BTreeSet<String>,
+    done: &mut UserRestored,
+) -> Result<(), ApiError> {
+    let left_out = done.folders_left_out.iter().map(|it| &it.0);
+    settled.extend(done.folders_created.iter().chain(left_out).cloned());
+    for listed in &old.names {
+        if !listed.is_subscribed || settled.contains(&listed.name) {
+            continue;
+        }
+        let name = listed.name.clone();
+        match service.change(user, Change::Subscribe { name }).await {
+            Err(why @ Refusal::OverLimit(_)) => {
+                (done.not_restored).push(format!("the subscription to {:?}: {why}", listed.name));
+            }
+            other => _ = other?,
+        }
+    }
+    Ok(())
 }
 
 async fn restore_scripts(

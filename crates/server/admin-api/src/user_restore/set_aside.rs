@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{
-    Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Unanswered,
+    AccountPart, Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Unanswered,
 };
 use candor_protocol::intake::Budget;
 use candor_replica::NodeId;
@@ -259,34 +259,59 @@ async fn put_back_account(
             report.count(order, message, saving).await?;
         }
     }
-    for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-        let saving = put_back(&service, &budget, (user, INBOX), &mut then, &message);
-        report.count(order, &message, saving).await?;
-    }
-    for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
-        if gone.is_kept_by_hold() {
-            if hidden::is_held(&mut now).await? {
-                let saving = gone.keep_again(&service, &budget, user, &mut then);
-                report.count(order, &gone.message, saving).await?;
+    // A script that cannot be read must not keep hidden mail out.
+    let (mut held, mut scripts) = (Vec::new(), Ok(()));
+    for part in AccountPart::ALL {
+        match part {
+            // The operator has chosen the settings of an account that was added since.
+            AccountPart::Settings if is_made_anew => {}
+            AccountPart::Settings => {
+                report.differences =
+                    settings::differences(admin, (&mut then, &mut now), user).await?;
             }
-        } else if order.with_deleted || is_made_anew {
-            let saving = gone.put_back(&service, &budget, user, &mut then);
-            report.count(order, &gone.message, saving).await?;
-        } else {
-            // It was deleted at the source, and the database may have let it expire.
-            report.deleted += 1;
+            // It is compared with the settings.
+            AccountPart::Namespace => {}
+            // A folder that was made has got its use and its subscription. The others keep today's.
+            AccountPart::Folders | AccountPart::SpecialUses | AccountPart::Subscriptions => {}
+            AccountPart::Outbox => {
+                for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
+                    let saving = put_back(&service, &budget, (user, INBOX), &mut then, &message);
+                    report.count(order, &message, saving).await?;
+                }
+            }
+            // They go by UIDs, and what is put back gets new ones.
+            AccountPart::Uidls => {}
+            AccountPart::Scripts => {
+                let service = Some(&service).filter(|_| !order.dry_run);
+                scripts = settings::put_back_scripts(service, (&mut then, &mut now), report).await;
+            }
+            AccountPart::HiddenMail => {
+                for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
+                    if gone.is_kept_by_hold() {
+                        held.push(gone);
+                    } else if order.with_deleted || is_made_anew {
+                        let saving = gone.put_back(&service, &budget, user, &mut then);
+                        report.count(order, &gone.message, saving).await?;
+                    } else {
+                        // It was deleted at the source, and an operator may have destroyed it.
+                        report.deleted += 1;
+                    }
+                }
+            }
+            AccountPart::HeldMail => {
+                if hidden::is_held(&mut now).await? {
+                    for gone in &held {
+                        let saving = gone.keep_again(&service, &budget, user, &mut then);
+                        report.count(order, &gone.message, saving).await?;
+                    }
+                } else if hidden::is_held(&mut then).await? {
+                    let advice = "it was under a legal hold in that copy. Unless that was released, run `candor hold place`, and then this again";
+                    report.problem.get_or_insert(advice.into());
+                }
+            }
         }
     }
-    if hidden::is_held(&mut then).await? && !hidden::is_held(&mut now).await? {
-        let advice = "it was under a legal hold in that copy. Unless that was released, run `candor hold place`, and then this again";
-        report.problem.get_or_insert(advice.into());
-    }
-    // The operator has chosen the settings of an account that was added since.
-    if !is_made_anew {
-        report.differences = settings::differences(admin, (&mut then, &mut now), user).await?;
-    }
-    let service = Some(&service).filter(|_| !order.dry_run);
-    settings::put_back_scripts(service, (&mut then, &mut now), report).await
+    scripts
 }
 
 /// An account that has nothing to put back is only a difference.
