@@ -102,7 +102,9 @@ impl Lone {
         for &(name, uses) in folders {
             _ = lone.change(ANN, create_folder(name));
             let (folder, name, message) = (name.into(), name.into(), message(10));
-            lone.must(ANN, Change::SetUses { name, uses });
+            if uses != Uses::NONE {
+                lone.must(ANN, Change::SetUses { name, uses });
+            }
             lone.must(ANN, Change::Append { folder, message });
         }
         lone
