@@ -419,7 +419,7 @@ fn frees_mail(change: &Change) -> bool {
             | Change::DeleteAccount
             | Change::AbandonUpload { .. }
             | Change::Transfer {
-                step: Step::Delete { .. },
+                step: Step::Delete { .. } | Step::DestroyHidden(_),
                 ..
             }
     )
