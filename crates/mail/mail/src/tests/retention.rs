@@ -307,7 +307,10 @@ fn a_folder_that_loses_its_use_and_gets_it_back_between_two_sweeps_gets_a_whole_
     let ways = [
         [rename("Trash", "Keep"), rename("Keep", "Trash")],
         [rename("Trash", "Junk"), rename("Junk", "Trash")],
-        [set_uses("Trash", Uses::SENT), set_uses("Trash", Uses::NONE)],
+        [
+            set_uses("Trash", Uses::SENT),
+            set_uses("Trash", Uses::TRASH),
+        ],
         [set_uses("Bin", Uses::TRASH), delete_folder("Bin")],
     ];
     for way in ways {
