@@ -1,5 +1,7 @@
 """Only a whole account is cut over, and after that a pass takes nothing from it."""
 
+import unittest
+
 import test_migration_reports
 from harness import mail
 from harness.moving import names
@@ -45,6 +47,21 @@ class CutOver(test_migration_reports.Moving):
         here = self.node.imap(USER)
         self.assertEqual([it[0] for it in names(here, "LSUB")], ["Late"])
         self.assertIn("\\Archive", {it[0]: it[2] for it in names(here, "LIST")}["Bin"])
+
+    @unittest.expectedFailure
+    def test_mail_that_a_purge_has_marked_can_be_put_back_though_no_pass_was_final(self):
+        dovecot = self.dovecot()
+        old = dovecot.imap(USER)
+        old.ok("APPEND INBOX", mail.message("only copy"))
+        self.migrate(dovecot)
+        for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)"):
+            old.ok(command)
+        self.migrate(dovecot)
+        here = self.node.imap(USER)
+        for command in ("SELECT INBOX", "CLOSE"):
+            here.ok(command)
+        self.cluster.command("user unhide", USER)
+        self.assertEqual(here.status("INBOX")["MESSAGES"], 1)
 
     def incomplete_maildir(self):
         maildir = self.folder / "Maildir"

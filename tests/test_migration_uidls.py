@@ -1,6 +1,7 @@
 """A POP3 client knows its mail again after a move either way, or the report says that it will not."""
 
 import contextlib
+import unittest
 
 import test_migration_reports
 from harness import mail
@@ -39,6 +40,13 @@ class Uidls(test_migration_reports.Moving):
             dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
         self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "renumbered"))
         self.assertIn("1 messages that INBOX has and POP3 does not list", self.report["left_out"][0])
+
+    @unittest.expectedFailure
+    def test_mail_that_the_sources_pop3_hides_is_not_offered_again(self):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
+        dovecot.imap(USER).ok("APPEND INBOX (Popped)", mail.message("deleted"))
+        self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}")
+        self.assertEqual(uidls(self.node.entry["pop3"]), [])
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):
