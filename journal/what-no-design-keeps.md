@@ -14,7 +14,7 @@ loses its power. Afterwards A and B are equal, and no function of B's bytes yiel
 
 *Telling.* A database must come back after a power cut, so it goes on in B, and thus in A. Only a third witness could part them, and none was up.
 
-*What this does not show.* With etcd up, as in the marked test, a third witness exists. The last two options below would then tell of the loss, or prevent it. They were rejected for their cost, and not tried.
+*What this does not show.* With etcd up, as in the marked test, a third witness exists. The last two options below would then tell of the loss, or prevent it. The first of them [is built now](bugs/two-forgetful-disks-went-on-in-silence.md).
 
 In a fleet there is one more witness, the node that passed the 250 on. [It is asked now](what-the-nodes-confirmed.md).
 

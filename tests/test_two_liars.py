@@ -92,6 +92,30 @@ class TwoLiars(ClusterCase):
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_waits()
 
+    def test_etcd_knows_of_each_message_that_was_confirmed_without_the_third(self):
+        def noted():
+            key = f"/commits/{self.active.id}"
+            notes = (json.loads(it)["commits"] for name, it in self.etcd.contents().items() if name.endswith(key))
+            return max((note["positions"]["0"] for some in notes for note in some), default=0)
+
+        def is_noted_before_its_reply():
+            before = noted()
+            self.deliver("precious")
+            self.active.pause()
+            after = noted()
+            self.active.resume()
+            return after > before
+
+        self.drop_the_third()
+        self.lie()
+        # A regular note may fall into one delivery, and a busy etcd is not waited for.
+        wait_until(lambda: all(is_noted_before_its_reply() for _ in range(4)), "four notes in a row")
+        for step in ("pause", "kill"):
+            for node in self.liars:
+                getattr(node, step)()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_waits()
+
     def test_no_uid_names_two_messages(self):
         self.drop_the_third()
         self.lie()

@@ -107,6 +107,12 @@ impl Route {
         self.confirmed
     }
 
+    /// The same, in the epoch that answered last.
+    pub fn last_seen(&self) -> Lsn {
+        let CommitPoint { epoch, position } = self.seen;
+        Lsn { epoch, position }
+    }
+
     /// Whichever epoch answered last counts. If that was an old one, it costs a round trip.
     pub(crate) fn note_commit(&mut self, point: CommitPoint) {
         let CommitPoint { epoch, position } = point;

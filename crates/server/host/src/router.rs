@@ -162,6 +162,12 @@ impl Host {
                     if !awaits_repair {
                         self.note_call(database, request, started.elapsed());
                     }
+                    if matches!((&request.operation, &result), (Operation::Change(_), Ok(_)))
+                        && let Some(commit) = self.unwitnessed_commit(database)
+                    {
+                        // Boxed, or every session's future would have room for it.
+                        Box::pin(self.await_note(database, commit)).await;
+                    }
                     return result;
                 }
             }

@@ -30,6 +30,11 @@ pub(super) struct Warnings {
 }
 
 impl Coordinator {
+    /// The built-in coordinator lies on a node's own disk, so it is no third party.
+    pub fn is_etcd(&self) -> bool {
+        matches!(self.backend(), Backend::Etcd(_))
+    }
+
     /// For the status. Each says what to do.
     pub fn warnings(&self) -> Vec<String> {
         let Warnings { strays, filling } = &*self.upkeep_warnings().lock();

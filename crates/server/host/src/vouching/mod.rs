@@ -5,6 +5,7 @@ mod archived;
 mod enrolling;
 mod files;
 mod last_seen;
+mod noting;
 mod outbox;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub(crate) struct Memory {
     polls: Mutex<BTreeMap<NodeId, BTreeMap<DatabaseId, Poll>>>,
     outbox: outbox::Outbox,
     archive_checks: archived::ArchiveChecks,
+    prompt_notes: noting::PromptNotes,
     /// Why the last save failed, if it did.
     save_error: Mutex<Option<String>>,
     /// The memory or the set of nodes has changed.
@@ -137,6 +139,7 @@ impl Host {
 /// One write covers all that has come meanwhile. A node whose disk hangs or fails gives no new vote.
 pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
     tokio::spawn(outbox::keep_sending(host.clone()));
+    tokio::spawn(noting::keep_noting(host.clone()));
     tokio::spawn(last_seen::keep_saving(host.clone(), folder.clone()));
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
