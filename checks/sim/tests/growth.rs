@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use candor_sim::growth::{Counts, FORGETFUL_GROWTH, GROWTH};
+use candor_sim::growth::{Counts, FORGETFUL_GROWTH, GROWTH, SLOW_GROWTH};
 
 const SEEDS: u64 = 60;
 
@@ -26,6 +26,14 @@ fn released_slots_get_an_owner_though_no_mover_is_left() {
 #[test]
 fn each_account_has_one_database_after_disks_have_forgotten_handovers() {
     FORGETFUL_GROWTH.run_many(0..24, 4, |result| {
+        result.unwrap_or_else(|failure| panic!("{failure}"));
+        ControlFlow::Continue(())
+    });
+}
+
+#[test]
+fn no_change_fails_beside_accounts_that_take_long_to_copy() {
+    SLOW_GROWTH.run_many(0..8, 4, |result| {
         result.unwrap_or_else(|failure| panic!("{failure}"));
         ControlFlow::Continue(())
     });

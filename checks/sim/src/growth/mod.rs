@@ -30,14 +30,27 @@ use world::World;
 
 pub const GROWTH: Simulation<Counts> = Simulation {
     example: "growth",
-    body: |seed| run(seed, false),
+    body: |seed| run(seed, Variant::Plain),
 };
 
 /// It ends in mid-growth, when all the disks of some databases forget their last writes.
 pub const FORGETFUL_GROWTH: Simulation<Counts> = Simulation {
     example: "growth",
-    body: |seed| run(seed, true),
+    body: |seed| run(seed, Variant::DisksForget),
 };
+
+/// A few passes over closed accounts take longer than a call waits.
+pub const SLOW_GROWTH: Simulation<Counts> = Simulation {
+    example: "growth",
+    body: |seed| run(seed, Variant::SlowPasses),
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Plain,
+    DisksForget,
+    SlowPasses,
+}
 
 const USERS: usize = 8;
 /// These have no mail, and are deleted before the cluster grows.
@@ -67,16 +80,17 @@ struct Run {
     counts: RefCell<Counts>,
 }
 
-fn run(seed: u64, disks_forget: bool) -> Counts {
+fn run(seed: u64, variant: Variant) -> Counts {
     let world = World::new(Random::seed_from_u64(seed));
     // The other clusters grew before there were plans.
     world.state().slot_plan =
         (!seed.is_multiple_of(4)).then(|| SlotPlan(vec![vec![SlotRange::ALL]]));
     world.state().crosses_release = seed % 5 == 1;
+    world.state().slow_passes = 3 * u32::from(variant == Variant::SlowPasses);
     let run = Run {
         stride: [Stride::USUAL, Stride::SHORTEST][world.draw(2) as usize],
         world,
-        disks_forget,
+        disks_forget: variant == Variant::DisksForget,
         has_grown: HasGrown::default(),
         last_timeline: Cell::new(Epoch(0)),
         backups: RefCell::default(),

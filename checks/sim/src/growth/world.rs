@@ -6,8 +6,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
+use candor_mail::{Address, Change, Export, HandoverStep, Operation, Query, SlotOrder};
 use candor_mail::{Answer, AttemptId, Call, Clock, Refusal, Request, SlotRange, Ticket};
-use candor_mail::{Change, HandoverStep, Operation, SlotOrder};
 use candor_mover::{Databases, SlotPlan};
 use candor_replica::{Input, NodeId, PATROL, TICK};
 use candor_router::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
@@ -40,6 +40,8 @@ pub(super) struct State {
     pub forcing_floor: Epoch,
     /// The next inflow with accounts is cancelled just before its release, as by a rival's repair.
     pub crosses_release: bool,
+    /// So many more passes over closed accounts will be slow.
+    pub slow_passes: u32,
     calls: BTreeMap<u64, OpenCall>,
     results: BTreeMap<u64, Result<Answer, Refusal>>,
     last_number: u64,
@@ -172,6 +174,7 @@ impl World {
             slot_plan: None,
             forcing_floor: Epoch(0),
             crosses_release: false,
+            slow_passes: 0,
             calls: BTreeMap::new(),
             results: BTreeMap::new(),
             last_number: 0,
@@ -256,6 +259,16 @@ impl Databases for &World {
         if self.state().silent == Some(database) {
             self.sleep(ROUND).await;
             return Err(Refusal::Unavailable);
+        }
+        // Each pass lists the addresses first. A mover that mail waits for calls as nobody in particular.
+        if let Operation::Query(Query::Export(Export::Addresses {
+            of_deleted: false, ..
+        })) = request.operation
+            && request.account == Address::anyone()
+            && self.state().slow_passes > 0
+        {
+            self.state().slow_passes -= 1;
+            self.sleep(2 * CALL_TIMEOUT).await;
         }
         if self.state().crosses_release
             && let Some((target, cancel)) = cancellation_of_release(&request)

@@ -8,7 +8,7 @@
 //! | 4 | `Release` | |
 //! | 5 | | `Open` |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -25,11 +25,16 @@ use crate::{Databases, MoveError, Mover, SlotMove, worse};
 
 /// They are all closed together. A slot that has more moves by itself.
 const ACCOUNTS_PER_HANDOVER: usize = 64;
-/// How long changes wait if the mover dies. A living one keeps extending that, for a minute at most.
+/// How long changes wait if the mover dies. A living one extends that.
 const CLOSURE_SECONDS: u64 = 3;
 const EXTEND_CLOSURE_EVERY: Duration = Duration::from_millis(500);
+/// Such a closure ends well before the changes that wait for it give up.
+const USUAL_EXTENSIONS: usize = 4;
+/// A minute, for the last try at one slot whose accounts change faster than they are copied.
 const MAX_EXTENSIONS: usize = 120;
-/// A failover of the source ends one.
+/// Time for the changes that have waited to get through.
+const PAUSE_BETWEEN_CLOSURES: Duration = Duration::from_secs(1);
+/// A failover of the source ends one, and so does a pass that takes too long.
 const MAX_CLOSURES: usize = 3;
 /// Longer than any one call of a living mover takes.
 pub(crate) const ABANDONED_AFTER_SECONDS: u32 = 15;
@@ -72,7 +77,9 @@ impl<D: Databases> Mover<D> {
             }
         }
         let movable = without(wanted.slots, &staying).into_iter();
-        for slots in Vec::from_iter(movable.flat_map(|it| divide(it, &counts))) {
+        let parts = movable.flat_map(|it| divide(it, &counts, ACCOUNTS_PER_HANDOVER));
+        let mut parts = VecDeque::from_iter(parts);
+        while let Some(slots) = parts.pop_front() {
             let copier = Copier::new(self, source.id, target, slots);
             self.end_inflow(target).await?;
             let moved = self.hand_over(&copier, source, wanted.number).await;
@@ -85,7 +92,11 @@ impl<D: Databases> Mover<D> {
                     self.repair_for(Some(target.id)).await?;
                 }
             }
-            outcome = worse(outcome, moved);
+            let one_by_one = divide(slots, &counts, 1);
+            match moved {
+                Err(MoveError::TooBusy(_)) if one_by_one.len() > 1 => parts.extend(one_by_one),
+                _ => outcome = worse(outcome, moved),
+            }
         }
         outcome
     }
@@ -122,7 +133,8 @@ impl<D: Databases> Mover<D> {
             copier.finish_long_change(address).await;
             return Err(MoveError::LongChange(source.id));
         }
-        self.while_closed(source, attempt, self.adopt(copier, &accounts, None))
+        let adopting = self.adopt(copier, &accounts, None);
+        self.while_closed(source, attempt, MAX_EXTENSIONS, adopting)
             .await?;
         let handover = Handover {
             number,
@@ -155,34 +167,46 @@ impl<D: Databases> Mover<D> {
         let (slots, attempt) = (copier.slots, copier.attempt);
         let lapsed = Err(MoveError::Refused(source.id, Refusal::StaleHandover));
         let seconds = CLOSURE_SECONDS;
-        for _ in 0..MAX_CLOSURES {
+        for closure in 1..=MAX_CLOSURES {
+            let occupied = BTreeSet::from_iter(accounts.keys().map(|it| it.slot().0));
+            let extensions = match closure == MAX_CLOSURES && occupied.len() <= 1 {
+                true => MAX_EXTENSIONS,
+                false => USUAL_EXTENSIONS,
+            };
             let close = SlotOrder::Close {
                 slots,
                 attempt,
                 seconds,
             };
             self.order(source, close).await?;
-            self.while_closed(source, attempt, copier.catch_up(accounts, Urgency::Prompt))
-                .await?;
+            self.while_closed(
+                source,
+                attempt,
+                extensions,
+                copier.catch_up(accounts, Urgency::Prompt),
+            )
+            .await?;
             let stayed = self
                 .order(source, SlotOrder::StayClosed { attempt, seconds })
                 .await;
             if stayed != lapsed {
                 return stayed;
             }
+            self.0.sleep(PAUSE_BETWEEN_CLOSURES).await;
         }
-        lapsed
+        Err(MoveError::TooBusy(source.id))
     }
 
     async fn while_closed(
         &self,
         source: Party,
         attempt: AttemptId,
+        extensions: usize,
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let extending = async {
             let seconds = CLOSURE_SECONDS;
-            for _ in 0..MAX_EXTENSIONS {
+            for _ in 0..extensions {
                 self.0.sleep(EXTEND_CLOSURE_EVERY).await;
                 // If it has ended, the next order finds that out.
                 _ = self
@@ -333,10 +357,10 @@ fn without(slots: SlotRange, gaps: &BTreeSet<u16>) -> Vec<SlotRange> {
 }
 
 /// `counts` has the accounts of each slot that has any.
-fn divide(slots: SlotRange, counts: &BTreeMap<u16, usize>) -> Vec<SlotRange> {
+fn divide(slots: SlotRange, counts: &BTreeMap<u16, usize>, most: usize) -> Vec<SlotRange> {
     let (mut parts, mut rest, mut accounts) = (Vec::new(), slots, 0);
     for (&slot, &count) in counts.range(slots.first..=slots.last) {
-        if accounts > 0 && accounts + count > ACCOUNTS_PER_HANDOVER {
+        if accounts > 0 && accounts + count > most {
             let last = slot - 1;
             parts.push(SlotRange { last, ..rest });
             (rest.first, accounts) = (slot, 0);

@@ -7,6 +7,7 @@
 
 mod attempt;
 mod copying;
+mod deleted;
 mod evening;
 mod mover;
 mod ownerless;
@@ -80,6 +81,8 @@ pub enum MoveError {
     NoCoordinator(String),
     #[error("the databases' slots keep changing")]
     Restless,
+    #[error("database {0} failed over, or its accounts changed faster than they could be copied")]
+    TooBusy(DatabaseId),
 }
 
 /// A quarantine is reported only if nothing else went wrong.

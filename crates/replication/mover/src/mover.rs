@@ -301,6 +301,11 @@ impl<D: Databases> Mover<D> {
     }
 
     async fn forget(&self, owner: Party, orders: &[(Party, SlotOrder)]) -> Result<()> {
+        for &(source, order) in orders {
+            if let SlotOrder::Forget(slots, _) = order {
+                self.erase_deleted(source, owner, slots).await?;
+            }
+        }
         self.secure(owner.id).await?;
         (self.0.note_commit(owner.id).await).map_err(MoveError::NoCoordinator)?;
         // Otherwise what is secure may lack the accounts.
@@ -333,29 +338,37 @@ impl<D: Databases> Mover<D> {
         urgency: Urgency,
         slots: &[SlotRange],
     ) -> Result<BTreeSet<Address>> {
-        let mut all = BTreeSet::new();
-        for of_deleted in [false, true] {
-            let mut after = None;
-            loop {
-                let slots = slots.to_vec();
-                let wanted = Export::Addresses {
-                    slots,
-                    of_deleted,
-                    after,
-                };
-                let Exported::Addresses { found, next } =
-                    self.export(database, urgency, wanted).await?
-                else {
-                    return Err(MoveError::OddAnswer(database));
-                };
-                all.extend(found);
-                after = next;
-                if after.is_none() {
-                    break;
-                }
+        let mut all = self.list(database, urgency, slots, false).await?;
+        all.extend(self.list(database, urgency, slots, true).await?);
+        Ok(all)
+    }
+
+    pub(crate) async fn list(
+        &self,
+        database: DatabaseId,
+        urgency: Urgency,
+        slots: &[SlotRange],
+        of_deleted: bool,
+    ) -> Result<BTreeSet<Address>> {
+        let (mut all, mut after) = (BTreeSet::new(), None);
+        loop {
+            let slots = slots.to_vec();
+            let wanted = Export::Addresses {
+                slots,
+                of_deleted,
+                after,
+            };
+            let Exported::Addresses { found, next } =
+                self.export(database, urgency, wanted).await?
+            else {
+                return Err(MoveError::OddAnswer(database));
+            };
+            all.extend(found);
+            after = next;
+            if after.is_none() {
+                return Ok(all);
             }
         }
-        Ok(all)
     }
 
     pub(crate) async fn export(

@@ -105,6 +105,8 @@ pub enum HandoverStep {
     Import(AttemptId, Import),
     /// Deletes those whose slot the database neither holds nor receives.
     Purge(Vec<Address>),
+    /// Deletes what it has kept of accounts that their new database has deleted. Level 5.
+    PurgeKept(Vec<Address>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -221,7 +221,9 @@ impl Database {
                 }
             }
             // Any of them may have been in quarantine.
-            HandoverStep::Purge(_) | HandoverStep::Import(_, crate::Import::Discard { .. }) => {
+            HandoverStep::Purge(_)
+            | HandoverStep::PurgeKept(_)
+            | HandoverStep::Import(_, crate::Import::Discard { .. }) => {
                 if !self.quarantine.is_idle() {
                     self.quarantine.load_again();
                 }

@@ -52,13 +52,18 @@ pub(crate) fn take(
             import::take(pages, known.count_write(*attempt)?, import, now)?;
             table::save(pages, &known)
         }
-        HandoverStep::Purge(addresses) => {
+        HandoverStep::Purge(addresses) | HandoverStep::PurgeKept(addresses) => {
             let known = known.filter(|it| it.is_settled(timeline, now.skips));
             let known = known.ok_or(StaleOrder)?;
             for address in bounded(addresses)? {
                 let slot = address.slot();
                 let is_arriving = known.inflow.is_some_and(|it| it.slots.contains(slot));
-                if known.find(slot).1.held.is_none() && !is_arriving {
+                let state = known.find(slot).1;
+                let may_go = match step {
+                    HandoverStep::PurgeKept(_) => state.is_kept(),
+                    _ => state.held.is_none(),
+                };
+                if may_go && !is_arriving {
                     erase(pages, address)?;
                 }
             }

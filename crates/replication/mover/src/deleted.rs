@@ -1,0 +1,40 @@
+//! A source keeps moved accounts until their target is secure, which can take days. The mail of an
+//! account that is deleted meanwhile must not stay readable there.
+
+use candor_mail::{HandoverStep, MAX_PURGED_ACCOUNTS, SlotRange, SlotTable};
+
+use crate::mover::{Party, Result, Urgency};
+use crate::{Databases, Mover};
+
+const LEVEL_OF_PURGING_KEPT: u64 = 5;
+
+impl<D: Databases> Mover<D> {
+    /// Only where the owner remembers the deletion, and has no account of that address.
+    pub(crate) async fn erase_deleted(
+        &self,
+        source: Party,
+        owner: Party,
+        slots: SlotRange,
+    ) -> Result<()> {
+        let (urgency, slots) = (Urgency::Background, &[slots]);
+        let deleted = self.list(owner.id, urgency, slots, true).await?;
+        if deleted.is_empty() || self.0.level() < LEVEL_OF_PURGING_KEPT {
+            return Ok(());
+        }
+        let gone = &deleted - &self.list(owner.id, urgency, slots, false).await?;
+        let kept = &gone & &self.list(source.id, urgency, slots, false).await?;
+        // Otherwise the owner may lack an account because it was set back, or has handed it on.
+        let now = self.report(owner.id).await?;
+        let is_own = |it: &SlotTable| it.within(slots[0]).all(|run| run.1.is_own());
+        if (now.timeline, now.skips) != (owner.timeline, owner.skips)
+            || !now.table.as_ref().is_some_and(is_own)
+        {
+            return Ok(());
+        }
+        for some in Vec::from_iter(kept).chunks(MAX_PURGED_ACCOUNTS) {
+            self.step(source, urgency, HandoverStep::PurgeKept(some.to_vec()))
+                .await?;
+        }
+        Ok(())
+    }
+}
