@@ -7,19 +7,19 @@
 //! All that is in a log is committed, and an activation is one step from its fences to its publishing.
 //! The main model has those in detail. A real activation gives up after seconds, so it spans no restore.
 
-use candor_replica::decisions::{Heard, Standing, Tally, claim, judge_with_votes, outdates};
-use candor_replica::{
-    Assignment, CleanStop, DataFolderId, InstanceId, Member, NodeId, NotedCommit,
-};
-use candor_store::{Epoch, Position, Run};
+mod state;
+
+use candor_replica::decisions::{Heard, Tally, claim, judge_with_votes, outdates};
+use candor_replica::{InstanceId, Member, NodeId, NotedCommit};
 use stateright::{Model, Property};
+
+use state::{Identity, Log, Record, Replica};
 
 pub const NO_LOSS: &str = "no active serves without the saved mail";
 pub const GOES_ON: &str = "an epoch opens with the mail after both faults";
 pub const GOES_ON_BESIDE_NEW_FOLDER: &str = "an epoch opens with one copy and a new folder";
 
 const COPIES: [usize; 3] = [0, 1, 2];
-const EPOCH_BYTES: u64 = 1000;
 
 /// A rule to break, to show that the search can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,44 +48,6 @@ pub struct DeposedActive {
     /// Two more nodes vote for any claim. They were down, and waived, at each earlier failover.
     pub has_five_nodes: bool,
     pub mutation: Option<Mutation>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Identity {
-    instance: u8,
-    folder: u8,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Record {
-    version: u8,
-    epoch: u8,
-    published: u8,
-    active: u8,
-    ackers: [bool; 3],
-    members: [Option<Identity>; 3],
-    doubted: bool,
-    has_word_of_stop: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Log {
-    /// A bit for each.
-    epochs: u16,
-    has_mail: bool,
-    marked_version: u8,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Replica {
-    identity: Identity,
-    log: Log,
-    promised: u8,
-    version: u8,
-    trusted: bool,
-    is_watch_proven: bool,
-    /// The record that it last wrote, while it is a candidate or the active.
-    own: Option<Record>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -134,73 +96,6 @@ fn node(index: usize) -> NodeId {
 
 fn third(one: usize, other: usize) -> usize {
     3 - one - other
-}
-
-impl Identity {
-    fn member(self) -> Member {
-        let folder = DataFolderId(self.folder.into());
-        Member::succeeding(None, InstanceId(self.instance.into()), folder)
-    }
-}
-
-impl Record {
-    fn assignment(self) -> Assignment {
-        let published_epoch = Epoch(self.published.into());
-        let stop = CleanStop {
-            epoch: published_epoch,
-            position: Position::START + EPOCH_BYTES,
-            id: None,
-        };
-        let member = |it: usize| Some((node(it), self.members[it]?.member()));
-        Assignment {
-            version: self.version.into(),
-            epoch: Epoch(self.epoch.into()),
-            published_epoch,
-            active: node(self.active.into()),
-            doubted: self.doubted,
-            ackers: Vec::from_iter(COPIES.into_iter().filter(|&it| self.ackers[it]).map(node)),
-            members: COPIES.into_iter().filter_map(member).collect(),
-            clean_stop: self.has_word_of_stop.then(|| Box::new(stop)),
-            ..Assignment::new(COPIES.map(node).into())
-        }
-    }
-}
-
-impl Replica {
-    fn standing(self) -> Standing {
-        let mut parent = Epoch(0);
-        let epochs = (1..u16::BITS).filter(|it| self.log.epochs & (1 << it) != 0);
-        let runs = (0..).zip(epochs).map(|(at, epoch): (u64, _)| Run {
-            epoch: Epoch(epoch),
-            start: Position::START + at * EPOCH_BYTES,
-            end: Position::START + (at + 1) * EPOCH_BYTES,
-            parent: std::mem::replace(&mut parent, Epoch(epoch)),
-        });
-        Standing {
-            instance: self.identity.member().instance,
-            folder: self.identity.member().folder,
-            promised: Epoch(self.promised.into()),
-            version: self.version.into(),
-            trusted: self.trusted,
-            runs: runs.collect(),
-            ..Standing::default()
-        }
-    }
-
-    fn published(self) -> Option<Record> {
-        self.own.filter(|it| it.published == it.epoch)
-    }
-
-    fn restart(&mut self) {
-        self.identity.instance += 1;
-        *self = Self {
-            identity: self.identity,
-            log: self.log,
-            promised: self.log.epochs.checked_ilog2().unwrap_or(0) as u8,
-            version: self.log.marked_version,
-            ..Self::default()
-        };
-    }
 }
 
 impl World {
