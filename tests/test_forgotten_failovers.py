@@ -32,6 +32,7 @@ class Forgetting:
         """Returns the active, its passives, and then the other nodes."""
         cluster = self.start(nodes=nodes, databases=1, users=1)
         cluster.wait_healthy()
+        wait_until(lambda: not any(it.get("no_vote") for it in cluster.living().status()["nodes"]), "all to vote")
         self.deliver(cluster.living(), "before")
         database = cluster.databases()[0]
         holders = [copy["node"] for copy in database["copies"]]

@@ -110,3 +110,32 @@ fn a_node_that_cannot_vote_does_not_keep_the_active_from_waiving() {
         assert_delivers_within(cluster, heir, 4 * SECOND);
     });
 }
+
+// Known issue, expected to fail: without an archive, this equals two dead passives and a restart of the coordinator.
+#[test]
+#[should_panic(expected = "forked log")]
+fn a_deposed_active_does_not_rebuild_after_a_vouched_failover_was_forgotten() {
+    moving(|cluster, [old, one, other]| {
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        for node in [NEW, OTHER_NEW] {
+            cluster.kill(node);
+        }
+        cluster.run_for(4 * SECOND);
+        cluster.vouch_for_silent_nodes();
+        assert_delivers_within(cluster, one, 8 * SECOND);
+        for node in [one, other] {
+            cluster.kill(node);
+        }
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        for node in [NEW, OTHER_NEW] {
+            cluster.start(node);
+        }
+        cluster.begin_move(one, NEW);
+        cluster.run_for(20 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+    });
+}
