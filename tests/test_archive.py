@@ -50,6 +50,7 @@ class Anywhere:
         time.sleep(1)
         self.deliver(self.users())
         self.flush()
+        self.assertIn("Choose one with --history", self.try_restore("unasked", "--archive-key", self.key).stderr)
         latest = self.restore("latest", "--history", production.name)
         self.assertEqual(self.all_mail(latest), self.all_mail())
         validities = [self.validity(it) for it in (self.cluster, rehearsal, latest)]

@@ -134,7 +134,7 @@ async fn a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_
         second.copy.edit(0..7, 3);
         second.start();
         tokio::time::sleep(Duration::from_secs(1)).await;
-        for at in [UnixMs::LATEST, moment().await] {
+        for at in [UnixMs::LATEST, second.marked_moment().await] {
             second.assert_restores(at, &second.copy.contents()).await;
         }
         // As without this log: the first forcing's mail, or a refusal. Never the second's.

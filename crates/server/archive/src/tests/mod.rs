@@ -48,6 +48,7 @@ async fn every_moment_comes_back_across_busy_page_sets_and_new_uploaders() {
         }
     }
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     for (at, contents) in &moments {
         rig.assert_restores(*at, contents).await;
         let snapshot = rig

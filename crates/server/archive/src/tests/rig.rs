@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
-use crate::{ArchiveError, ForeignLog, Label, Obstacle, Ownership, Takeover};
+use crate::{ForeignLog, Label, Ownership, Takeover};
 use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
@@ -417,21 +417,11 @@ impl Rig {
         reader
     }
 
-    /// A node would have marked any past time by now, if all its log is uploaded.
-    pub async fn restore(&self, at: UnixMs) -> crate::Result<Contents> {
-        let restored = self.restore_as_marked(at).await;
-        let lacks_mark = matches!(
-            restored,
-            Err(ArchiveError::LogEnds {
-                cause: Obstacle::Incomplete(_),
-                ..
-            })
-        );
-        if !lacks_mark {
-            return restored;
-        }
+    /// A [`moment`] up to which the archive is marked as complete, if all the log is uploaded.
+    pub async fn marked_moment(&self) -> UnixMs {
+        let time = moment().await;
         self.mark_if_uploaded().await;
-        self.restore_as_marked(at).await
+        time
     }
 
     pub async fn mark_if_uploaded(&self) {
@@ -442,7 +432,7 @@ impl Rig {
         }
     }
 
-    async fn restore_as_marked(&self, at: UnixMs) -> crate::Result<Contents> {
+    pub async fn restore(&self, at: UnixMs) -> crate::Result<Contents> {
         let (disk, identity) = (MemoryDisk::new(), Identity([2; 16]));
         let (reader, disks) = (self.reader(), [&disk as &dyn Disk]);
         reader

@@ -57,6 +57,7 @@ async fn log_that_no_uploader_saw_being_written_keeps_its_times() {
     }
     rig.start();
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     for (at, contents) in &moments {
         rig.assert_restores(*at, contents).await;
     }
@@ -72,7 +73,7 @@ async fn a_time_before_which_undated_changes_may_have_been_made_is_refused() {
     rig.flush().await;
     let cause = obstacle(&rig, downtime).await;
     assert!(matches!(cause, Obstacle::Undated(_)));
-    rig.assert_restores(moment().await, &rig.copy.contents())
+    rig.assert_restores(rig.marked_moment().await, &rig.copy.contents())
         .await;
 }
 
@@ -103,7 +104,7 @@ async fn no_time_before_an_earlier_releases_undated_change_is_taken_for_quiet() 
     rig.copy.edit_without_time(PageId(0));
     date_last_change_by_marks(&mut rig).await;
     assert!(matches!(obstacle(&rig, before).await, Obstacle::Undated(_)));
-    rig.assert_restores(moment().await, &rig.copy.contents())
+    rig.assert_restores(rig.marked_moment().await, &rig.copy.contents())
         .await;
 }
 
@@ -149,7 +150,7 @@ async fn a_time_that_other_clocks_show_to_be_ahead_spoils_no_later_one() {
         edit_in(&rig, hours);
         rig.flush().await;
     }
-    rig.assert_restores(moment().await, &rig.copy.contents())
+    rig.assert_restores(rig.marked_moment().await, &rig.copy.contents())
         .await;
 }
 
@@ -161,6 +162,7 @@ async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
     let then = moment().await;
     assert!(rig.copy.contents().len() == old.len());
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
     let later = hours_on(0.001);
@@ -176,6 +178,7 @@ async fn a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early() {
     let then = moment().await;
     rig.copy.lead(Epoch(2));
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
 }
@@ -200,7 +203,7 @@ async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_save
     rig.copy.lead(Epoch(2));
     rig.copy.edit(0..8, 1);
     rig.flush().await;
-    rig.assert_restores(moment().await, &rig.copy.contents())
+    rig.assert_restores(rig.marked_moment().await, &rig.copy.contents())
         .await;
 }
 
@@ -223,7 +226,7 @@ async fn a_stall_that_a_deposed_leader_saw_hides_nothing_though_no_change_follow
     rig.flush().await;
     rig.copy.lead(Epoch(2));
     rig.flush().await;
-    let restored = rig.restore(moment().await).await.unwrap();
+    let restored = rig.restore(rig.marked_moment().await).await.unwrap();
     assert!(restored == rig.copy.contents(), "saved mail is left out");
 }
 
@@ -239,6 +242,7 @@ async fn a_deposed_leader_that_uploads_late_goes_by_its_successor() {
     let then = moment().await;
     rig.copy.lead(Epoch(2));
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     rig.assert_restores(then, &rig.copy.contents()).await;
 }
 
@@ -266,9 +270,10 @@ async fn a_dead_leaders_change_counts_from_when_another_copy_got_it() {
         let then = moment().await;
         append_news(&rig).await;
         rig.flush().await;
+        rig.mark_if_uploaded().await;
         let new = rig.copy.contents();
         (rig.assert_restores(then, if is_late { &old } else { &new })).await;
-        rig.assert_restores(moment().await, &new).await;
+        rig.assert_restores(rig.marked_moment().await, &new).await;
     }
 }
 
@@ -283,6 +288,7 @@ async fn a_stall_is_remembered_though_all_copies_restart_before_the_upload() {
     rig.copy.lead(Epoch(2));
     rig.start();
     rig.flush().await;
+    rig.mark_if_uploaded().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
 }

@@ -63,7 +63,7 @@ async fn a_clock_that_was_a_year_ahead_stops_neither_later_restores_nor_pruning(
 
     rig.copy.edit(0..8, 1);
     rig.take_set().await;
-    let (then, contents) = (moment().await, rig.copy.contents());
+    let (then, contents) = (rig.marked_moment().await, rig.copy.contents());
     rig.assert_restores(then, &contents).await;
     rig.timeline().prune(then).await.unwrap();
     assert_eq!(rig.timeline().sets().await.unwrap().len(), 1);
