@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
-use crate::{ForeignLog, Label, Ownership, Takeover};
 use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
+use crate::{ForeignLog, Label, Ownership, Takeover};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
