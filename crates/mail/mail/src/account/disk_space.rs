@@ -12,10 +12,12 @@ use candor_store::{PAGE_BYTES, ReadPages, WritePages};
 use candor_tree::{Key, KeyRange, Tree, join, space};
 
 use crate::account::limits;
+use crate::account::mailbox::Mailbox;
+use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
 use crate::request::receipts::{BOOKING, TREE};
 use crate::schema::{Tally, records};
-use crate::{Flags, Refusal};
+use crate::{Flags, FolderId, Refusal, UidSet};
 
 /// Entries lie in leaves that may be half empty, and other databases draw on the same disk. So
 /// changes to entries are admitted only while this many times their bytes are to be had.
@@ -44,6 +46,28 @@ pub(crate) fn require_for_names(pages: &mut dyn WritePages, old: Tally, new: Tal
         true => Ok(()),
         false => require(pages, new.stored_bytes().saturating_sub(old.stored_bytes())),
     }
+}
+
+/// What a MOVE of those `uids` counts for. It fills new leaves, and frees an old one only if no
+/// message stays in it. One that adds little is exempt, since that is how most mail is deleted.
+pub(crate) fn move_growth(
+    pages: &mut dyn ReadPages,
+    mailbox: &Mailbox,
+    from: FolderId,
+    uids: &UidSet,
+) -> Result<u64> {
+    let folder = mailbox.folder(pages, from)?;
+    let moved_bytes = folder.overhead_bytes / folder.messages.max(1) * uids.len();
+    let Some((first, last)) = uids
+        .min()
+        .zip(uids.max())
+        .filter(|_| moved_bytes > STEP_BYTES)
+    else {
+        return Ok(0);
+    };
+    let present = mailbox.marked(pages, &folder, Mark::Present, first..=last)?;
+    let bytes = moved_bytes.min(present.difference_len(uids) * PAGE_BYTES as u64);
+    Ok(if bytes > STEP_BYTES { bytes } else { 0 })
 }
 
 /// What new flags on one of an account's `messages` count for. A few keywords are exempt, if they

@@ -212,6 +212,9 @@ impl Plan {
             }
             if !self.needs_survey && matches!(self.action, Action::Copy { remove: false, .. }) {
                 advance.disk_bytes = mailbox.folder(pages, self.folder)?.overhead_bytes;
+            } else if matches!(self.action, Action::Copy { remove: true, .. }) {
+                advance.disk_bytes =
+                    disk_space::move_growth(pages, mailbox, self.folder, &self.uids)?;
             }
             disk_space::require_for_entries(pages, advance.disk_bytes)?;
             (advance.is_applying, advance.next) = (true, Uid(0));

@@ -11,6 +11,8 @@ const MAP_BYTES_A_PAGE: u64 = 22;
 /// However small its snapshot, it takes 256 KiB of deltas before the next.
 const MIN_MAP_BYTES: u64 = 384 << 10;
 const ROOT_BYTES: u64 = 64 << 10;
+/// Flagging, moving and expunging scattered messages each log about as much as their pages hold.
+const LOG_FOR_DELETING_A_BYTE: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Footprint {
@@ -44,7 +46,10 @@ impl Footprint {
         let page_bytes = self.page_bytes + scale * reserve;
         match kind {
             FileKind::Pages => page_bytes,
-            FileKind::Log => (self.log_bytes + reserve).min(self.ring_bytes),
+            FileKind::Log => {
+                let for_deleting = LOG_FOR_DELETING_A_BYTE * self.page_bytes;
+                (self.log_bytes + reserve + for_deleting).min(self.ring_bytes)
+            }
             FileKind::MapA | FileKind::MapB => {
                 let bytes = page_bytes / PAGE_BYTES as u64 * MAP_BYTES_A_PAGE;
                 (MIN_MAP_BYTES + bytes).next_multiple_of(STEP_BYTES)
