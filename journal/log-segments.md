@@ -53,7 +53,7 @@ liar. [past-runs.md](past-runs.md) has the cost with a node down.
 may start inside a record or have the ring's holes, and the disk would be blamed for those. The log is synced before the
 trailer is written, which tells a crash from rot, and costs one more sync for each segment.
 
-**Left out.** A damaged segment is not repaired, though rebuilds [borrow](bugs/segments-with-different-holes.md) what it lacks. One whose trailer is blank at a start passes for cut short, and is not scrubbed. A hole in the ring that no peer fills in time is copied as a hole.
+**Left out.** Damaged segments were at first not [refilled](bugs/damaged-segments-were-not-refilled.md). A hole in the ring that no peer fills in time is copied as a hole.
 A review found four more gaps: [last-sources-slipped-through.md](bugs/last-sources-slipped-through.md).
 
 **On a saturated disk** the copying and a seed held each other up. The seed yielded to mail, so the copy stayed unsound, so all

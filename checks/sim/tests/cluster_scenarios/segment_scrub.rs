@@ -67,6 +67,38 @@ fn rot_in_a_last_source_is_reported_once_and_the_segment_stays() {
 }
 
 #[test]
+fn a_damaged_last_source_is_refilled_before_the_other_one_is_lost_too() {
+    for is_cut_short in [false, true] {
+        scenario_of(0, |cluster, nodes @ [victim, other, _]| {
+            let name = keep_a_last_source(cluster, nodes);
+            let kind = FileKind::Segment(name);
+            if is_cut_short {
+                cluster.kill(victim);
+                (cluster.disk(victim).inner()).truncate(cluster.file(kind), 4096);
+                cluster.start(victim);
+                cluster.run_for(SECOND);
+            } else {
+                for offset in (0..name.end - name.start).step_by(4096) {
+                    rot(cluster, victim, kind, offset + 2000);
+                }
+            }
+            (0..2).for_each(|_| scrub_once(cluster, victim));
+            cluster.run_for(10 * SECOND);
+
+            cluster.kill(victim);
+            cluster.kill(other);
+            for name in segments(cluster, other) {
+                (cluster.disk(other).inner()).truncate(cluster.file(FileKind::Segment(name)), 0);
+            }
+            cluster.start(victim);
+            cluster.start(other);
+            cluster.run_for(10 * SECOND);
+            cluster.read_inbox(victim, COLD).unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_segment_that_a_crash_cut_short_is_not_damage() {
     scenario_of(0, |cluster, nodes @ [victim, ..]| {
         keep_a_last_source(cluster, nodes);
@@ -125,5 +157,9 @@ fn rot_in_a_saved_image_is_reported() {
         (0..2).for_each(|_| scrub_once(cluster, victim));
         assert!(is_alarmed(cluster, victim));
         assert!(segments(cluster, victim).contains(&images));
+        let is_rewritten = |it: &SegmentName| {
+            (it.start, it.end) == (images.start, images.end) && it.serial > images.serial
+        };
+        assert!(segments(cluster, victim).iter().any(is_rewritten));
     });
 }

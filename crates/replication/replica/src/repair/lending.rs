@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use candor_store::{Finding, Position, ReadId, Record};
 
 use crate::context::Context;
@@ -50,10 +49,8 @@ impl Lending {
         }
     }
 
-    pub fn answered(cx: &mut Context, record: Bytes) {
-        if !cx.store.pending().is_empty()
-            && let Some(record) = cx.parse(vec![record]).next()
-        {
+    pub fn answered(cx: &mut Context, record: Record) {
+        if !cx.store.pending().is_empty() {
             cx.store.borrow_record(record);
         }
     }

@@ -3,7 +3,7 @@
 //! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
 //! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
 //! - `bulk_seed` fills a seeded copy from its peers, as fast as the `seed_window` allows.
-//! - `lending` bridges a hole in the kept log with a peer's record.
+//! - `lending` bridges a hole in the kept log with a peer's record, and `refill` saves such records.
 //! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
 //! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
@@ -23,6 +23,7 @@ mod log_patrol;
 mod pacer;
 mod pass;
 mod patrol;
+mod refill;
 mod retention;
 mod scrub_queue;
 mod seed_window;
@@ -32,6 +33,7 @@ mod tests;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_disk::Buffer;
 use candor_store::{CheckReport, EpochId, Finding, PageFault, PageId, Position, ReadId};
 
@@ -40,12 +42,13 @@ pub(crate) use cases::Cases;
 pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
 use fetcher::Fetcher;
 use hedge::Hedges;
-pub(crate) use lending::Lending;
+use lending::Lending;
 pub use lies::LyingSpell;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use pacer::{Supplier, Urgency};
 use patrol::Patrol;
+use refill::Refill;
 use retention::Retention;
 use source::Source;
 
@@ -102,6 +105,7 @@ pub(crate) struct Repair {
     seed: BulkSeed,
     pub source: Source,
     pub lending: Lending,
+    refill: Refill,
     pub patrol: Patrol,
     pub log_patrol: LogPatrol,
     pub retention: Retention,
@@ -122,6 +126,7 @@ impl Repair {
             && self.patrol.is_idle()
             && self.log_patrol.is_idle()
             && self.retention.is_idle()
+            && self.refill.is_idle()
     }
 
     pub fn wake(&mut self) {
@@ -154,6 +159,13 @@ impl Repair {
         }
     }
 
+    pub fn take_kept_record(&mut self, cx: &mut Context, record: Bytes) {
+        if let Some(record) = cx.parse(vec![record]).next() {
+            self.refill.offer(&record);
+            Lending::answered(cx, record);
+        }
+    }
+
     pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
         if let Some(images) = self.source.rebuilt(cx, &self.fetcher, id, images) {
             self.fetcher.rebuilt(cx, id, images);
@@ -172,6 +184,7 @@ impl Repair {
         }
         self.seed.advance(cx);
         self.retention.heed_respite(cx);
+        self.refill.advance(cx);
         self.patrol
             .advance(cx, &mut self.log_patrol, &mut self.retention, &self.seed);
         self.retention.advance(cx, &mut self.log_patrol);

@@ -164,7 +164,7 @@ impl Retention {
         }
     }
 
-    /// Peers can fill a hole in the ring, but not one in a segment. So log that must be kept is
+    /// The scrubber does not see a hole that a segment took over from the ring. So log that must be kept is
     /// checked first, unless writers would have to wait for that. Returns true meanwhile.
     fn fill_holes(&mut self, cx: &Context, log_patrol: &mut LogPatrol) -> bool {
         let has_time = !cx.store.is_read_back_late() && !cx.saves_ring;
@@ -341,7 +341,7 @@ fn disk_bytes(cx: &Context) -> u64 {
 }
 
 /// Whether that much more may be kept as a precaution.
-fn has_room(cx: &Context, bytes: u64) -> bool {
+pub(super) fn has_room(cx: &Context, bytes: u64) -> bool {
     let for_mail = disk_bytes(cx) / 100 * MAIL_ROOM_PERCENT;
     cx.pacer.segment_bytes().all + bytes <= budget(cx)
         && (cx.space.spare_bytes()).is_none_or(|spare| spare >= for_mail + bytes)

@@ -2,7 +2,6 @@
 
 use super::Replica;
 use crate::message::Pages;
-use crate::repair::Lending;
 use crate::roles::Role;
 use crate::{EpochHistory, Message, NodeId};
 
@@ -61,7 +60,7 @@ impl Replica {
             }
             Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
             Message::FetchKeptRecord { at, .. } => repair.lending.asked(cx, from, at),
-            Message::KeptRecord(record) => Lending::answered(cx, record),
+            Message::KeptRecord(record) => repair.take_kept_record(cx, record),
             Message::FetchPages {
                 id,
                 pages,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::Record;
-use super::record::HEADER_BYTES;
+use super::record::{ALIGNMENT, HEADER_BYTES};
 use crate::routine::Io;
 use crate::{Config, Damage, Finding, MAX_PAGES, PAGE_BYTES, PageId, Position, VerifiedPage};
 use crate::{envelope, page};
@@ -146,18 +146,73 @@ impl Segment {
                 };
                 writer.append(chunk).await?;
             }
-            // The scrubber blames the disk for a bad chunk, so no power cut may leave a trailer without them.
-            io.sync(writer.file).await?;
-            let trailer = Trailer {
-                name: self.0,
-                pages: pages.clone(),
-                chunks: writer.chunks.clone(),
-            };
-            let (trailer, _) = envelope::encode(&trailer, envelope::SEGMENT, config.identity);
-            writer.append(Buffer::padded(&trailer)).await
+            self.write_trailer(&mut writer, config, pages.clone()).await
         };
         let result = copy.await;
         writer.finish(result).await
+    }
+
+    /// The same, from `records` that fill its range.
+    pub async fn write_records(
+        self,
+        io: &Io,
+        config: &Config,
+        records: &[Record],
+    ) -> Result<(), SegmentError> {
+        let mut bytes = vec![0; (self.start() - self.start().block_start()) as usize];
+        records
+            .iter()
+            .for_each(|it| bytes.extend_from_slice(it.bytes()));
+        let pages = records
+            .iter()
+            .flat_map(Record::pages)
+            .map(|it| it.0)
+            .collect();
+        let mut writer = Writer::new(io, self.file(config), 1);
+        let result = match writer.append(Buffer::padded(&bytes)).await {
+            Ok(()) => self.write_trailer(&mut writer, config, pages).await,
+            failed => failed,
+        };
+        writer.finish(result).await
+    }
+
+    async fn write_trailer(
+        self,
+        writer: &mut Writer<'_>,
+        config: &Config,
+        pages: RoaringBitmap,
+    ) -> Result<(), SegmentError> {
+        // The scrubber blames the disk for a bad chunk, so no power cut may leave a trailer without them.
+        writer.io.sync(writer.file).await?;
+        let trailer = Trailer {
+            name: self.0,
+            pages,
+            chunks: writer.chunks.clone(),
+        };
+        let (trailer, _) = envelope::encode(&trailer, envelope::SEGMENT, config.identity);
+        writer.append(Buffer::padded(&trailer)).await
+    }
+
+    /// Where the next record after `at` begins whose header is whole, or else the segment's end.
+    pub async fn next_record_after(self, io: &Io, config: &Config, at: Position) -> Position {
+        let (mut from, end) = (at.block_start(), self.end().min(at + config.log_bytes));
+        while from < end {
+            let (offset, length) = (
+                from - self.start().block_start(),
+                CHUNK_BYTES.min(end - from),
+            );
+            let padded = (length as usize + HEADER_BYTES).next_multiple_of(BLOCK_BYTES);
+            let read = read_around_bad_blocks(io, self.file(config), offset, padded).await;
+            let is_header = |&index: &u64| {
+                let claim = Record::claim(&read.bytes[index as usize..], config.identity);
+                from + index > at && claim.is_some_and(|it| it.0.position == from + index)
+            };
+            if let Some(index) = (0..length).step_by(ALIGNMENT).find(is_header) {
+                return from + index;
+            }
+            from = from + length;
+        }
+        self.end()
     }
 
     pub async fn write_images(

@@ -14,21 +14,25 @@ pub(super) async fn roll_forward(
     segments: &[Segment],
     image: &mut MapImage,
 ) -> Result<(), Finding> {
-    for segment in segments {
-        while segment.holds(image.point.position) {
-            let from = image.point;
-            for record in segment.read_records(io, config, from.position).await? {
-                if !record.follows(&image.point) {
-                    break;
+    loop {
+        // One segment may have what a damaged one lacks, which then goes on.
+        let (from, mut outcome) = (image.point, Ok(()));
+        for segment in segments.iter().filter(|it| it.holds(from.position)) {
+            match segment.read_records(io, config, from.position).await {
+                Ok(records) => {
+                    for record in records {
+                        if record.follows(&image.point) {
+                            apply(&record, image);
+                        }
+                    }
                 }
-                apply(&record, image);
-            }
-            if image.point == from {
-                break;
+                Err(finding) => outcome = Err(finding),
             }
         }
+        if image.point == from {
+            return outcome;
+        }
     }
-    Ok(())
 }
 
 /// The lost checkpoints said which pages they could not write, so each must be read back.

@@ -18,6 +18,7 @@ mod map_read_back;
 mod read_back;
 mod repair;
 mod replicate;
+mod segment_refill;
 mod segment_scrub;
 mod segments;
 mod transact;

@@ -1,19 +1,19 @@
 //! Reads the segments again, one part at a time, at the caller's pace.
 //!
-//! No peer has the same segments, so damage is only noted. A damaged segment still serves what is
-//! left of it, with records borrowed from peers. It is deleted by the same rule as any other. But it no longer stands in for other log.
+//! A damaged segment still serves what is left of it, and `segment_refill` makes up for the rest. It
+//! is deleted by the same rule as any other. But it no longer stands in for other log.
 //!
 //! | what is wrong | in a segment written since the start | in an older one |
 //! |---|---|---|
 //! | A chunk, or an image that was whole at the start | the disk's fault | the disk's fault |
 //! | The trailer is garbled, or an image never was whole | the disk's fault | damage, perhaps from a power cut |
-//! | The trailer is blank | the disk's fault | nothing: a crash cut it short |
+//! | The trailer is blank | the disk's fault | no fault, since a crash may have cut it short. Its records are walked all the same |
 
 use super::Store;
 use super::segments::SegmentIo;
 use crate::log::{Chunk, Segment};
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, PAGE_BYTES};
+use crate::{Config, Damage, Finding, PAGE_BYTES, Position};
 
 /// What is read of a segment in one step.
 #[derive(Clone, Copy)]
@@ -22,6 +22,10 @@ pub(crate) enum Part {
     Images(usize),
     Trailer,
     Chunk(u64, Chunk),
+    /// Of a segment whose chunks are damaged or unknown: the records from there on.
+    Records(Position),
+    /// Of a damaged segment of images: those are written again.
+    Rewrite,
 }
 
 impl Part {
@@ -30,6 +34,7 @@ impl Part {
         match self {
             Self::Images(known) => segment.check_images(io, config, known).await?,
             Self::Chunk(offset, chunk) => chunk.check(io, segment.file(config), offset).await?,
+            Self::Records(_) | Self::Rewrite => {}
             Self::Trailer => {
                 let chunks = segment.read_trailer(io, config).await?.chunks;
                 return Ok(Vec::from_iter(
@@ -52,23 +57,31 @@ impl Store {
             )
         });
         self.segments.unscrubbed = first_parts.collect();
+        self.segments.gaps.clear();
     }
 
     /// About how much the next [`Store::scrub_segment`] reads. `None` once the pass is over.
     pub fn segment_scrub_bytes(&self) -> Option<u64> {
         Some(match self.segments.unscrubbed.front()?.1 {
             Part::Images(known) => (known * PAGE_BYTES) as u64,
-            Part::Trailer => PAGE_BYTES as u64,
+            Part::Trailer | Part::Rewrite => PAGE_BYTES as u64,
+            Part::Records(_) => self.config.max_record_bytes(),
             Part::Chunk(_, chunk) => chunk.bytes as u64,
         })
     }
 
     /// Reads the next part. It is an operation on a segment, so none is deleted under it.
     pub fn scrub_segment(&mut self) {
-        if let Some(&(segment, part)) = self.segments.unscrubbed.front() {
-            self.start_segment_io(move |io, config| async move {
+        match self.segments.unscrubbed.front().copied() {
+            Some((segment, Part::Records(at))) => self.walk_segment(segment, at),
+            Some((segment, Part::Rewrite)) => {
+                self.segments.unscrubbed.pop_front();
+                self.refill_images(segment);
+            }
+            Some((segment, part)) => self.start_segment_io(move |io, config| async move {
                 SegmentIo::Scrubbed(segment, part.read(segment, &io, &config).await)
-            });
+            }),
+            None => {}
         }
     }
 
@@ -84,6 +97,13 @@ impl Store {
         segment: Segment,
         read: Result<Vec<Part>, Finding>,
     ) -> Option<Finding> {
+        let start = segment.start().max(Position::START);
+        let remedy = match segment.is_of_images() {
+            true => Some(Part::Rewrite),
+            false => self
+                .can_walk(segment, start)
+                .then_some(Part::Records(start)),
+        };
         let (queue, entries) = (&mut self.segments.unscrubbed, &mut self.segments.entries);
         let entry = entries.get_mut(&segment).expect("one operation at a time");
         let (_, part) = queue.pop_front().expect("it stays until it has been read");
@@ -97,6 +117,9 @@ impl Store {
             Err(finding) => finding,
         };
         queue.retain(|(other, _)| *other != segment);
+        remedy
+            .into_iter()
+            .for_each(|it| queue.push_front((segment, it)));
         if matches!(part, Part::Trailer) && !entry.is_verified {
             match finding.damage {
                 Damage::Blank => return None,

@@ -10,6 +10,7 @@ use std::ops::Range;
 use candor_disk::SegmentName;
 use roaring::RoaringBitmap;
 
+use super::segment_refill::Walked;
 use super::segment_scrub::Part;
 use super::{Finished, Store};
 use crate::log::{Segment, SegmentError};
@@ -38,6 +39,8 @@ pub(crate) struct Segments {
     pub(super) entries: BTreeMap<Segment, Entry>,
     /// What the scrubber has yet to read in this pass.
     pub(super) unscrubbed: VecDeque<(Segment, Part)>,
+    /// See [`Store::take_segment_gap`].
+    pub(super) gaps: VecDeque<Range<Position>>,
     /// The newest image of each page, over all entries.
     images: BTreeMap<PageId, (Segment, VerifiedPage)>,
     next_serial: u32,
@@ -72,6 +75,9 @@ pub(crate) enum SegmentIo {
     Listed(Segment, Option<RoaringBitmap>),
     Deleted(Segment, Result<(), SegmentError>),
     Scrubbed(Segment, Result<Vec<Part>, Finding>),
+    Walked(Segment, Walked),
+    /// With whether it was written. If not, the next pass tries again.
+    Refilled(Segment, Option<Images>, bool),
 }
 
 /// The disk space that a copy's segments take.
@@ -118,7 +124,22 @@ impl Segments {
         }
     }
 
-    fn name(&mut self, log: Range<Position>) -> Segment {
+    /// Those of which it has the newest.
+    pub(super) fn images_held_by(&self, segment: Segment) -> Images {
+        let held = self.images.iter().filter(|(_, it)| it.0 == segment);
+        held.map(|(&page, it)| (page, it.1.clone())).collect()
+    }
+
+    fn insert_verified(&mut self, segment: Segment, images: Option<Images>) {
+        let entry = Entry {
+            images,
+            is_verified: true,
+            ..Entry::default()
+        };
+        self.insert(segment, entry);
+    }
+
+    pub(super) fn name(&mut self, log: Range<Position>) -> Segment {
         let (start, end, serial) = (log.start.0, log.end.0, self.next_serial);
         self.next_serial = serial.wrapping_add(1);
         Segment(SegmentName { start, end, serial })
@@ -207,7 +228,11 @@ impl Store {
         (self.segments.images.get(&page)).is_some_and(|(holder, image)| {
             match segment.is_of_images() {
                 _ if self.segments.entries[holder].is_damaged => false,
-                true => *holder != segment && !self.segments.entries[&segment].has_unread,
+                // Nobody can tell which images a damaged one had.
+                true => {
+                    let entry = &self.segments.entries[&segment];
+                    *holder != segment && !entry.has_unread && !entry.is_damaged
+                }
                 false => self.replaces(image, page, segment),
             }
         })
@@ -303,12 +328,7 @@ impl Store {
         self.segments.is_busy = false;
         let outcome = match done {
             SegmentIo::Written(segment, images, Ok(())) => {
-                let entry = Entry {
-                    images,
-                    is_verified: true,
-                    ..Entry::default()
-                };
-                self.segments.insert(segment, entry);
+                self.segments.insert_verified(segment, images);
                 if !segment.is_of_images() {
                     let ring_start = self.rebuild_start();
                     (self.read_back).note_segment(segment.start()..segment.end(), ring_start);
@@ -332,6 +352,21 @@ impl Store {
             SegmentIo::Deleted(_, Err(error)) => SegmentOutcome::NotDeleted(error),
             SegmentIo::Scrubbed(segment, read) => {
                 SegmentOutcome::Scrubbed(self.part_scrubbed(segment, read))
+            }
+            SegmentIo::Walked(segment, walked) => {
+                let next = self
+                    .note_walk(segment, walked)
+                    .map(|it| (segment, Part::Records(it)));
+                self.segments.unscrubbed.pop_front();
+                next.into_iter()
+                    .for_each(|it| self.segments.unscrubbed.push_front(it));
+                SegmentOutcome::Scrubbed(None)
+            }
+            SegmentIo::Refilled(segment, images, is_written) => {
+                if is_written {
+                    self.segments.insert_verified(segment, images);
+                }
+                SegmentOutcome::Scrubbed(None)
             }
         };
         self.out.push(Event::Segment(outcome));
