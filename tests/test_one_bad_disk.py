@@ -1,6 +1,7 @@
 """One disk of several fails in a way that used to take more with it. `test_disk_fault_grid` has the plain cases."""
 
 import signal
+import time
 
 from harness.node_disks import NodeDisksCase, disk_reports, point
 from harness.system import wait_until
@@ -87,6 +88,22 @@ class Dead(NodeDisksCase):
         )
         self.assert_copies_identical()
         self.assert_has_all_mail()
+
+
+class Restarts(NodeDisksCase):
+    def test_a_node_that_restarts_sooner_than_it_would_retire_a_disk_still_does(self) -> None:
+        self.new_cluster(disks=2, databases=2, users=8, rebuild_after=8)
+        self.mount("disk2")
+        self.start_with_mail()
+        self.unmount("disk2")
+
+        def is_retiring_after_one_more_run() -> bool:
+            self.node.kill()
+            self.node.start()
+            time.sleep(3)
+            return disk_reports(self.node)[2]["state"] != "in-use"
+
+        wait_until(is_retiring_after_one_more_run, self.describe, 120)
 
 
 class UnreadAtStart(NodeDisksCase):

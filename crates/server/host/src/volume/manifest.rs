@@ -49,6 +49,9 @@ pub(super) struct DiskEntry {
     /// The id in its owner file, once it has been claimed. No other folder passes for this disk.
     pub folder: Option<DataFolderId>,
     pub duty: Duty,
+    /// How long it has been at fault, roughly. An older release drops this, and counts from zero.
+    #[serde(default)]
+    pub faulty_seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -13,12 +13,13 @@ use tokio::time::{Instant, sleep};
 
 use super::choice::load;
 use super::departure::Obstacle;
-use super::manifest::Duty;
+use super::manifest::{Duty, Manifest};
 use super::mirror::MirrorError;
 use super::presence::Presence;
 use super::{DiskNumber, Volume, blocking};
 use crate::{CopyReport, Host};
 
+const FAULT_TIME_SAVES: u32 = 16;
 const ROUND_PAUSE_MS: u64 = 250;
 /// Long enough to ask two nodes that do not answer.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -28,10 +29,17 @@ pub(super) fn round_pause() -> Duration {
     Duration::from_millis(ROUND_PAUSE_MS + crate::random() % ROUND_PAUSE_MS)
 }
 
+/// It counts only while the node runs, and outlasts both a restart and a short recovery.
+struct FaultTime {
+    lasted: Duration,
+    looked_at: Instant,
+    last_faulty_at: Instant,
+}
+
 struct Relocation {
     host: Host,
     retire_after: Duration,
-    faulty_since: BTreeMap<DiskNumber, Instant>,
+    faults: BTreeMap<DiskNumber, FaultTime>,
     broken_since: BTreeMap<(DatabaseId, DiskNumber), Instant>,
     /// Working copies go one at a time. Broken ones do not wait for that, since it can take hours.
     working_move: Option<(DatabaseId, JoinHandle<()>)>,
@@ -44,7 +52,7 @@ pub(crate) async fn keep_relocating(host: Host, retire_after: Duration) {
     let mut relocation = Relocation {
         host: host.clone(),
         retire_after,
-        faulty_since: BTreeMap::new(),
+        faults: BTreeMap::new(),
         broken_since: BTreeMap::new(),
         working_move: None,
     };
@@ -76,17 +84,34 @@ impl Relocation {
 
     async fn retire_if_overdue(&mut self, volume: &Volume) {
         let (host, disk) = (self.host.clone(), volume.number);
-        if host.fault_of(volume).is_none() || host.0.volumes.duty(disk) == Duty::Retire {
-            self.faulty_since.remove(&disk);
-            return;
+        let (entry, now) = (host.0.volumes.manifest.read().disks[&disk], Instant::now());
+        let saved = Duration::from_secs(entry.faulty_seconds);
+        let time = self.faults.entry(disk).or_insert(FaultTime {
+            lasted: saved,
+            looked_at: now,
+            last_faulty_at: now,
+        });
+        let step = now - std::mem::replace(&mut time.looked_at, now);
+        let is_faulty = entry.duty != Duty::Retire
+            && *volume.presence.borrow() != Presence::Unseen
+            && host.fault_of(volume).is_some();
+        if is_faulty {
+            (time.lasted, time.last_faulty_at) = (time.lasted + step, now);
+        } else if entry.duty == Duty::Retire || now - time.last_faulty_at > self.retire_after / 4 {
+            time.lasted = Duration::ZERO;
         }
-        let since = self.faulty_since.entry(disk).or_insert_with(Instant::now);
-        if since.elapsed() >= self.retire_after
-            && let Err(why) = blocking(move || host.retire_disk(disk)).await
-        {
-            // Those of its copies that fit still go, and the planner moves the rest to other nodes.
-            tracing::warn!("disk {disk} is at fault, and cannot be retired: {why}");
-            *since = Instant::now();
+        if is_faulty && time.lasted >= self.retire_after {
+            if let Err(why) = blocking(move || host.retire_disk(disk)).await {
+                // Those of its copies that fit still go, and the planner moves the rest to other nodes.
+                tracing::warn!("disk {disk} is at fault, and cannot be retired: {why}");
+            }
+            time.lasted = Duration::ZERO;
+        } else if time.lasted.abs_diff(saved) > self.retire_after / FAULT_TIME_SAVES {
+            let seconds = time.lasted.as_secs();
+            let note =
+                move |it: &mut Manifest| it.disks.entry(disk).or_default().faulty_seconds = seconds;
+            // After a failure the next round tries again.
+            _ = blocking(move || host.0.volumes.change(note)).await;
         }
     }
 

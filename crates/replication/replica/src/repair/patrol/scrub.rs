@@ -13,6 +13,8 @@ use crate::repair::scrub_queue::Turn;
 const READ_BYTES: u64 = (READ_PAGES * PAGE_BYTES) as u64;
 /// An idle copy makes no checkpoints of its own.
 const SAVE_EVERY: Duration = Duration::from_secs(120);
+/// When the last pass began is not saved. So a node that restarts often would otherwise make none.
+const FIRST_PASS_WITHIN: Duration = Duration::from_secs(3600);
 
 #[derive(Default, PartialEq)]
 enum Stage {
@@ -26,6 +28,7 @@ enum Stage {
 #[derive(Default)]
 pub(super) struct Scrub {
     stage: Stage,
+    opened: Option<Duration>,
     began: Option<Duration>,
     /// The last checkpoint, and when it was seen or the next was asked for.
     saved: (Position, Duration),
@@ -35,9 +38,15 @@ pub(super) struct Scrub {
 
 impl Scrub {
     pub fn patrol(&mut self, cx: &mut Context) {
-        let began = *self.began.get_or_insert(cx.now);
-        let is_due =
-            cx.store.bookmark() > PageId(0) || cx.since(began) >= cx.pacer.settings().scrub_every;
+        let (opened, every) = (
+            *self.opened.get_or_insert(cx.now),
+            cx.pacer.settings().scrub_every,
+        );
+        let is_due = match self.began {
+            _ if cx.store.bookmark() > PageId(0) => true,
+            Some(began) => cx.since(began) >= every,
+            None => cx.since(opened) >= every.min(FIRST_PASS_WITHIN),
+        };
         let saved = (cx.store.checkpoint().position, cx.now);
         match self.stage {
             // A pass makes checkpoints.
@@ -99,5 +108,25 @@ impl Scrub {
             },
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_monthly_pass_begins_though_the_node_restarts_every_day() {
+        let (mut cx, mut scrub) = (Context::of_new_copy(), Scrub::default());
+        let day = Duration::from_secs(24 * 3600);
+        cx.pacer.set(crate::RepairSettings {
+            scrub_every: 30 * day,
+            ..Default::default()
+        });
+        scrub.patrol(&mut cx);
+        assert!(scrub.stage == Stage::Resting);
+        cx.now += day;
+        scrub.patrol(&mut cx);
+        assert!(scrub.stage == Stage::Pages);
     }
 }
