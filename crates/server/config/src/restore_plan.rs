@@ -40,8 +40,7 @@ impl RestorePlan {
         let file = data_folder.join(Self::FILE);
         let unreadable = || format!("cannot read {}", file.display());
         let text = match candor_text::read_settings(&file) {
-            // A node with a failing disk still starts.
-            Err(error) if error.kind() == ErrorKind::NotFound || !file.exists() => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text.with_context(unreadable)?,
         };
         let plan: Self = serde_json::from_str(&text).with_context(unreadable)?;

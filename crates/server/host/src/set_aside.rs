@@ -203,15 +203,23 @@ fn copy_pieces(
     let path = PathBuf::from(file.to_string());
     let target = File::create(folder.join(path.file_name().expect("a file has a name")))?;
     let length = disk.length(file).map_err(io::Error::other)?;
+    let mut unread = 0_u64;
     for start in (0..length).step_by(PAGES_A_READ * PAGE_BYTES) {
         let batch = disk.read_new(file, start, PAGES_A_READ, PAGE_BYTES).ok();
         let mut batch = batch.into_iter().flat_map(|(pieces, _)| pieces);
         for offset in (start..length).step_by(PAGE_BYTES).take(PAGES_A_READ) {
             let alone = || disk.read_new(file, offset, 1, PAGE_BYTES).ok()?.0.pop();
-            if let Some(piece) = batch.next().or_else(alone).filter(|it| is_wanted(it)) {
-                target.write_all_at(&piece, offset)?;
+            match batch.next().or_else(alone) {
+                Some(piece) if is_wanted(&piece) => target.write_all_at(&piece, offset)?,
+                Some(_) => {}
+                None => unread += 1,
             }
         }
+    }
+    if unread > 0 {
+        tracing::error!(
+            "{unread} pieces of {file} cannot be read, so what is set aside lacks them"
+        );
     }
     target.sync_all()
 }

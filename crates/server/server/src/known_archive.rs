@@ -24,13 +24,19 @@ pub async fn keep(
 ) -> anyhow::Result<Option<Beginning>> {
     let path = folder.join(FILE);
     let text = spawn_blocking(move || read_checked(&path)).await?;
+    let is_unread = text.is_err();
+    if is_unread {
+        tracing::warn!(
+            "{FILE} is left as it is until the next start. If it stays unreadable, remove it"
+        );
+    }
     let text = text.ok().flatten().unwrap_or_default();
     let kept: Option<Saved> = serde_json::from_str(&text).ok();
     let address = (config.cluster.members.get(&config.node)).map_or("", |it| &it.peer);
     let runs_at = format!("{address} {}", folder.display());
     let mut saved = history.recall(config.node.0, runs_at, kept);
     tokio::spawn(async move {
-        while saved.changed().await.is_ok() {
+        while !is_unread && saved.changed().await.is_ok() {
             let Some(saved) = *saved.borrow_and_update() else {
                 continue;
             };

@@ -1,8 +1,9 @@
 //! What a data folder says of itself (I11): whose it is, which one it is, and for which layout.
 //!
 //! Both files lie on a disk that may lie, so only an intact one can refuse a node. If the owner file
-//! is lost, the folder gets a new id, and counts as new until its copies have caught up.
+//! and its twin are lost, the folder gets a new id, and counts as new until its copies have caught up.
 
+mod checked;
 mod owner;
 mod stamp;
 #[cfg(test)]
@@ -10,10 +11,9 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use candor_cluster::{Layout, Membership};
 use candor_mail::LOWEST_WRITTEN_LEVEL;
@@ -21,6 +21,8 @@ use candor_process::files::{FolderLock, Inode};
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
 
+use checked::{mend_twins, read_twins, twin_of, write_twins};
+pub use checked::{read_checked, write_checked};
 use owner::Owner;
 use stamp::Stamp;
 
@@ -31,9 +33,6 @@ const NEXT_OWNER_FILE: &str = "owner.new";
 const LAYOUT_FILE: &str = "layout";
 /// Absent until a node is added or removed.
 const MEMBERS_FILE: &str = "members";
-const MAX_FILE_BYTES: u64 = 1 << 20;
-const READ_TRIES: usize = 5;
-const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct DataFolder {
@@ -117,7 +116,7 @@ impl DataFolder {
         };
         let lock = FolderLock::take(path).map_err(unusable)?;
         let lock = lock.ok_or_else(|| FolderError::InUse(path.to_owned()))?;
-        let owner_text = read_checked(&path.join(OWNER_FILE));
+        let owner_text = read_owner(path);
         let is_readable = owner_text.is_ok();
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
         let stamp_text = read_checked(&path.join(LAYOUT_FILE));
@@ -159,7 +158,7 @@ impl DataFolder {
         });
         // A file that cannot be read now may be readable at the next start, so it is left alone.
         if is_new && is_readable {
-            match write_checked(path, OWNER_FILE, &owner.to_text()) {
+            match write_twins(path, OWNER_FILE, &owner.to_text()) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     return Err(unusable(error));
@@ -173,6 +172,8 @@ impl DataFolder {
         if !is_new {
             Self::scrub_owner(path, node, layout, owner.folder);
         }
+        // After a failure, the next save writes both.
+        _ = mend_twins(path, MEMBERS_FILE);
         let claimed = Self {
             path: folder,
             id: owner.folder,
@@ -191,7 +192,7 @@ impl DataFolder {
         node: NodeId,
         layout: &Layout,
     ) -> Result<Option<DataFolderId>, FolderError> {
-        let text = read_checked(&path.join(OWNER_FILE)).ok().flatten();
+        let text = read_owner(path).ok().flatten();
         let owner = text.and_then(|it| Owner::parse(&it));
         (owner.map(|it| it.check(path, node, layout).map(|()| it.folder))).transpose()
     }
@@ -203,7 +204,9 @@ impl DataFolder {
             if matches!(path.join(LAYOUT_FILE).try_exists(), Ok(false)) {
                 _ = write_checked(path, LAYOUT_FILE, &Stamp::text(None, 0));
             }
-            Self::write_owner(path, OWNER_FILE, node, layout, folder);
+            for name in [OWNER_FILE, &twin_of(OWNER_FILE)] {
+                Self::write_owner(path, name, node, layout, folder);
+            }
         }
     }
 
@@ -211,14 +214,18 @@ impl DataFolder {
     /// Otherwise the next start would take a full folder for a new one.
     pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: DataFolderId) {
         let owner = path.join(OWNER_FILE);
-        if let Ok(file) = File::open(&owner) {
-            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-        }
         let written = match read_checked(&owner) {
             Ok(Some(text)) if owner::admits_level_1(&text) => NEXT_OWNER_FILE,
-            Ok(Some(_)) => return,
+            Ok(Some(text)) => {
+                let twin = twin_of(OWNER_FILE);
+                if read_checked(&path.join(&twin)).ok().flatten().as_ref() != Some(&text) {
+                    // After a failure, the next scrub tries again.
+                    _ = write_checked(path, &twin, &text);
+                }
+                return;
+            }
             // A folder that has been emptied is new indeed.
-            Ok(None) if !owner.exists() && !has_copies(path) => return,
+            Ok(None) if matches!(owner.try_exists(), Ok(false)) && !has_copies(path) => return,
             Ok(None) => OWNER_FILE,
             // It may be intact, so it stays until its successor is known to be.
             Err(_) => NEXT_OWNER_FILE,
@@ -245,14 +252,25 @@ impl DataFolder {
         }
     }
 
-    /// Empty if the file is lost or torn. The coordinator and the other nodes know the same.
+    /// For a caller that can do without: it is empty if the files cannot be read, too.
     pub fn load_members(path: &Path) -> Membership {
-        let text = read_checked(&path.join(MEMBERS_FILE)).ok().flatten();
-        (text.and_then(|it| serde_json::from_str(&it).ok())).unwrap_or_default()
+        Self::read_members(path).unwrap_or_default()
     }
 
+    /// Empty if both files are lost or torn. The coordinator and the other nodes know the same.
+    pub fn read_members(path: &Path) -> io::Result<Membership> {
+        let texts = read_twins(path, MEMBERS_FILE)?;
+        let mut found = texts.iter().filter_map(|it| serde_json::from_str(it).ok());
+        let mut members: Membership = found.next().unwrap_or_default();
+        found.for_each(|it| _ = members.merge(&it));
+        Ok(members)
+    }
+
+    /// Adds to what is saved, and so fails while that cannot be read.
     pub fn save_members(path: &Path, members: &Membership) -> io::Result<()> {
-        write_checked(path, MEMBERS_FILE, &serde_json::to_string(members)?)
+        let mut all = members.clone();
+        all.merge(&Self::read_members(path)?);
+        write_twins(path, MEMBERS_FILE, &serde_json::to_string(&all)?)
     }
 
     /// From now on the folder refuses any other layout.
@@ -296,9 +314,17 @@ fn add_to_stamp(path: &Path, layout: Option<String>, level: u64) -> io::Result<(
     }
 }
 
+/// The twin speaks only for a folder that still has copies. Any other has been emptied, and is new.
+fn read_owner(path: &Path) -> io::Result<Option<String>> {
+    match has_copies(path) {
+        true => Ok(read_twins(path, OWNER_FILE)?.into_iter().next()),
+        false => read_checked(&path.join(OWNER_FILE)),
+    }
+}
+
 fn has_copies(path: &Path) -> bool {
     let mut entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    entries.any(|it| it.path().join("log").exists())
+    entries.any(|it| matches!(it.path().join("log").try_exists(), Ok(true)))
 }
 
 /// This is stored and compared, so its wording is part of the format.
@@ -315,40 +341,4 @@ fn describe(layout: &Layout) -> String {
         nodes.join(" "),
         hex::encode(layout.secret_fingerprint)
     )
-}
-
-fn with_checksum(body: &str) -> String {
-    format!("{body}\nchecksum {}\n", blake3::hash(body.as_bytes()))
-}
-
-/// `None` if the file is missing or garbled.
-pub fn read_checked(path: &Path) -> io::Result<Option<String>> {
-    let read = || -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        (File::open(path)?.take(MAX_FILE_BYTES)).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    let mut tries = 1;
-    let text = loop {
-        match read() {
-            Ok(bytes) => break String::from_utf8(bytes).unwrap_or_default(),
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            Err(error) if tries == READ_TRIES => {
-                tracing::warn!(%error, "cannot read {}", path.display());
-                return Err(error);
-            }
-            Err(_) => std::thread::sleep(READ_RETRY_PAUSE),
-        }
-        tries += 1;
-    };
-    let body = text.rsplit_once("\nchecksum ").map(|(body, _)| body);
-    Ok((body.filter(|body| with_checksum(body) == text)).map(str::to_owned))
-}
-
-/// In place, since a torn file is written again.
-pub fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
-    let mut file = File::create(folder.join(name))?;
-    file.write_all(with_checksum(body).as_bytes())?;
-    file.sync_all()?;
-    File::open(folder)?.sync_all()
 }

@@ -183,3 +183,39 @@ fn the_build_before_opens_a_folder_until_its_level_is_raised() {
     first.remember(&layout()).unwrap();
     assert!(matches!(by_older(), Err(FolderError::NewerLevel { .. })));
 }
+
+/// A link to itself gives an error at every read.
+fn make_unreadable(file: &Path) {
+    _ = fs::remove_file(file);
+    std::os::unix::fs::symlink(file, file).unwrap();
+}
+
+fn having_removed(nodes: &[u32]) -> Membership {
+    let removed = nodes.iter().copied().map(NodeId).collect();
+    Membership {
+        removed,
+        ..Default::default()
+    }
+}
+
+#[test]
+fn the_members_outlast_a_torn_save_and_are_not_overwritten_unread() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path();
+    DataFolder::save_members(path, &having_removed(&[4])).unwrap();
+    fs::write(path.join(MEMBERS_FILE), "").unwrap();
+    DataFolder::save_members(path, &having_removed(&[5])).unwrap();
+    assert_eq!(DataFolder::load_members(path), having_removed(&[4, 5]));
+    for name in ["members", "members-b"] {
+        make_unreadable(&path.join(name));
+    }
+    let refusal = DataFolder::save_members(path, &having_removed(&[6])).unwrap_err();
+    assert!(refusal.to_string().starts_with("cannot read"), "{refusal}");
+}
+
+#[test]
+fn a_restore_plan_that_cannot_be_looked_up_is_not_absent() {
+    let folder = tempfile::tempdir().unwrap();
+    make_unreadable(&folder.path().join(crate::RestorePlan::FILE));
+    assert!(crate::RestorePlan::load(folder.path(), [0; 16]).is_err());
+}

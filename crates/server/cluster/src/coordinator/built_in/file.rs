@@ -34,20 +34,22 @@ impl TableFile {
         let _lock = lock(&path)?;
         let draft = path.with_added_extension("new");
         let read = |path| fs::read(path).map(|bytes| decode(&bytes));
+        let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
         let ((contents, writes), source, other) = match (read(&path), read(&draft)) {
             // The disk may have lost the last write to the file.
             (Ok(Ok(old)), Ok(Ok(new))) if new.1 > old.1 => (new, &draft, &path),
+            // It may be the later one, and would be overwritten.
+            (_, Err(error)) if !is_absent(&error) => return Err(failed(&draft, error)),
             (Ok(Ok(table)), _) => (table, &path, &draft),
             (Ok(Err(_)), Ok(Ok(table))) => (table, &draft, &path),
             (Ok(Err(reason)), _) => return Err(CoordinatorError::DamagedFile { path, reason }),
-            (Err(error), _) if error.kind() == io::ErrorKind::NotFound => {
-                ((Contents::new(), 0), &path, &draft)
-            }
+            (Err(error), Ok(Ok(table))) if is_absent(&error) => (table, &draft, &path),
+            (Err(error), _) if is_absent(&error) => ((Contents::new(), 0), &path, &draft),
             (Err(error), _) => return Err(failed(&path, error)),
         };
         // The last process may have died between a write and the sync that makes it last.
         let rewrite = || {
-            if source.exists() {
+            if source.try_exists()? {
                 File::open(source)?.sync_all()?;
             }
             let bytes = encode(&contents, writes);
@@ -120,4 +122,21 @@ fn lock(path: &Path) -> Result<File, CoordinatorError> {
 fn failed(path: &Path, source: io::Error) -> CoordinatorError {
     let path = path.into();
     CoordinatorError::File { path, source }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_draft_stands_in_for_a_file_that_is_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("table");
+        fs::write(
+            path.with_added_extension("new"),
+            encode(&Contents::new(), 7),
+        )
+        .unwrap();
+        assert_eq!(TableFile::open(path).unwrap().2, 7);
+    }
 }
