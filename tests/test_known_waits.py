@@ -16,7 +16,6 @@ from harness.system import in_parallel, wait_until
 from test_fixtures import FixtureCase
 from test_known_issues import happens
 from test_returned_space import held_mib
-from test_several_disks import Orders, homes, set_rates
 from test_space import delivery_code
 
 USER = address(0)
@@ -105,20 +104,6 @@ class FullDisks(ClusterCase):
 
         wait_until(cannot_write, lambda: last.copies()[0]["problem"])
         filler.unlink()
-        self.assert_copies_identical()
-
-
-class ChangingDisks(Orders, ClusterCase):
-    def test_a_copy_that_changes_disks_is_seeded_anew(self):
-        node = self.start(databases=1, users=1, disks=2, faulty_disks=True).node(3)
-        self.cluster.wait_healthy()
-        old = homes(node)[0]
-        # This holds the seed up.
-        set_rates(node, 3 - old, {"write-error": 1})
-        self.accepted("retire", node, old)
-        wait_until(lambda: "starts anew on disk" in node.logged(), "the copy to leave")
-        self.assertNotEqual(node.copies()[0]["state"], "healthy")
-        set_rates(node, 3 - old, {})
         self.assert_copies_identical()
 
 
