@@ -3,6 +3,7 @@
 from harness import mail
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
+from harness.events import metrics
 from harness.imap import ImapError
 from harness.lying import NO_SCRUBBING
 from harness.node_disks import NodeDisksCase, disk_reports, point
@@ -189,6 +190,7 @@ class DrainedNode(NodeDisksCase):
         entry = self.node.data / "set-aside/db0-20270101T000000.000Z-diverged"
         entry.mkdir(parents=True)
         wait_until(lambda: f"{entry} may hold mail" in self.cluster.command("status").stdout, self.describe, pause=0.2)
+        self.assertEqual(metrics(self.node)['candor_copy_set_aside{database="0"}'], 1)
         removal = self.cluster.command("node remove", 1, seconds=120)
         self.assertEqual(removal.returncode, 1)
         self.assertIn(str(entry), removal.stderr)

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from harness import small_disks
 from harness.node_disks import NodeDisksCase, disk_reports, point
 from harness.system import wait_until
 from test_several_disks import DEAD, homes, set_rates
@@ -88,6 +89,48 @@ class Dead(NodeDisksCase):
         )
         self.assert_copies_identical()
         self.assert_has_all_mail()
+
+
+class Rebuilt(NodeDisksCase):
+    def test_copies_on_a_data_folder_that_takes_no_write_go_to_other_nodes(self) -> None:
+        self.new_cluster(nodes=4, databases=4, users=24, rebuild_after=3)
+        first = self.mount(is_linked=False)
+        self.start_with_mail()
+        self.mount("disk2", is_linked=False)
+        self.order("add", 2, "--wait")
+        spared = disk_reports(self.node)[2]["databases"]
+        self.keep_delivering()
+        first.lie("write_error")
+        wait_until(lambda: sorted(self.node.copies()) == spared, self.describe, 120, pause=0.3)
+        self.assert_has_all_mail()
+
+    def test_a_copy_returns_to_its_old_files_if_it_cannot_open_on_its_new_disk(self) -> None:
+        self.new_cluster(databases=2, users=8, rebuild_after=3)
+        self.start_with_mail()
+        new = self.mount("disk2")
+        new.lie("sync_error", "db*/*")
+        self.order("add", 2)
+        new.await_count("sync_error")
+        wait_until(lambda: disk_reports(self.node)[1]["databases"] == [0, 1], self.describe, pause=0.2)
+        self.assert_copies_identical()
+
+    def test_a_sound_disk_takes_only_those_of_a_dead_disks_copies_that_fit(self) -> None:
+        small_disks.mount(self, self.new_cluster(disks=2, databases=3, users=16, rebuild_after=2), [1000])
+        self.mount("disk2")
+        self.start_with_mail()
+        for database in disk_reports(self.node)[2]["databases"] * 20:
+            self.assertTrue(self.deliver(database, 4_000_000))
+        self.cluster.checkpoint()
+        # Each needs 80 MB for its pages, and 67 for its log.
+        space = disk_reports(self.node)[1]["space"]
+        size = space["total_bytes"] - space["spare_bytes"] + 220_000_000
+        small_disks.run("mount", "-o", f"remount,size={size}", self.node.data)
+        wait_until(lambda: disk_reports(self.node)[1]["space"]["total_bytes"] < space["total_bytes"], "the new size")
+        before = len(disk_reports(self.node)[1]["databases"])
+        self.unmount("disk2")
+        wait_until(lambda: len(disk_reports(self.node)[1]["databases"]) > before, self.describe, pause=0.2)
+        wait_until(lambda: all(it["state"] == "healthy" for it in self.copies() if it["disk"] == 1), self.describe)
+        self.assertEqual(len(disk_reports(self.node)[1]["databases"]), before + 1)
 
 
 class Restarts(NodeDisksCase):

@@ -12,4 +12,4 @@
 
 **Cost.** If the lone active is lost while it fills such a copy, the old disk's return no longer ends the wait. Its mail then comes back by a forcing and `put-back`.
 
-**Test.** `test_disk_fault_grid`, and `test_one_bad_disk.Dead`.
+**Test.** `test_disk_fault_grid`, `test_one_bad_disk.Dead` and `Rebuilt`.

@@ -6,8 +6,8 @@
 
 **Cause.** Each file had its own reader, and most dropped the error.
 
-**Fix.** They read through `small_file`, or fail. `members` has a twin, and a save adds to what the two have. Votes are read again before their first save in a folder. An unread `known-archive` is left alone. Evidence of a forcing says how much of it could not be read.
+**Fix.** They read through `small_file`, or fail. `members` has a twin, and a save adds to what the two have. Until they are read, the node does not answer for revoked tokens. Unread votes are read again before a save. The linter forbids `fs::read` and `Path::exists` in the crates that keep such files. An unread `known-archive` is left alone. Evidence of a forcing says how much of it could not be read.
 
 **Cost.** One more synced write for each change of the members. A node whose two files of votes stay unreadable gives no vote until an operator removes them.
 
-**Test.** `the_members_outlast_a_torn_save_and_are_not_overwritten_unread`, `a_restore_plan_that_cannot_be_looked_up_is_not_absent`, `the_draft_stands_in_for_a_file_that_is_gone`.
+**Test.** `votes_that_could_not_be_read_at_the_start_are_not_overwritten`, `the_members_outlast_a_torn_save_and_are_not_overwritten_unread`, `a_restore_plan_that_cannot_be_looked_up_is_not_absent`, `the_draft_stands_in_for_a_file_that_is_gone`.

@@ -435,11 +435,16 @@ fn add_copies(registry: &mut Registry, report: &NodeReport) {
         "copy_set_aside",
         "Folders kept with changes that the database gave up",
     );
+    for database in (report.copies.keys()).chain(report.set_aside.iter().map(|it| &it.0)) {
+        let kept = report.set_aside.iter().filter(|(of, _)| of == database);
+        set_aside(
+            &vec![("database", database.to_string())],
+            kept.count() as f64,
+        );
+    }
     let mut open = Vec::new();
     for (database, copy) in &report.copies {
         let labels = vec![("database", database.to_string())];
-        let kept = report.set_aside.iter().filter(|(of, _)| of == database);
-        set_aside(&labels, kept.count() as f64);
         is_open(&labels, matches!(copy, CopyReport::Open(_)).into());
         if let CopyReport::Open(copy) = copy {
             open.push((labels, copy));

@@ -225,6 +225,7 @@ fn copy_pieces(
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests {
     use std::sync::Arc;
 

@@ -186,9 +186,17 @@ impl Overseer {
 
     /// On threads, since the disk may hang.
     async fn keep_in_folder(&self, folder: PathBuf, roster: &Roster) {
-        let (path, mut changes) = (folder.clone(), self.0.membership.subscribe());
-        let loaded = spawn_blocking(move || DataFolder::load_members(&path)).await;
-        let mut saved = loaded.unwrap_or_default();
+        let mut changes = self.0.membership.subscribe();
+        let mut saved = loop {
+            let path = folder.clone();
+            if let Ok(Ok(saved)) = spawn_blocking(move || DataFolder::read_members(&path)).await {
+                break saved;
+            }
+            // Mail goes on, with the removals that others tell of. But this node cannot say which
+            // tokens were revoked.
+            roster.note_removals_read();
+            sleep(RETRY_PAUSE).await;
+        };
         self.learn(&saved);
         roster.note_removals_read();
         self.0.has_read_members.send_replace(true);

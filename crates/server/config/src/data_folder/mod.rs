@@ -7,6 +7,7 @@ mod checked;
 mod owner;
 mod stamp;
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests;
 
 use std::collections::BTreeMap;

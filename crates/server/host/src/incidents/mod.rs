@@ -7,6 +7,7 @@ mod files;
 mod lies;
 mod record;
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests;
 
 use std::path::Path;

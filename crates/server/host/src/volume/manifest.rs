@@ -207,6 +207,7 @@ fn decode(text: &str) -> Option<Manifest> {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests {
     use super::*;
 

@@ -31,7 +31,7 @@ pub struct DiskReport {
     pub space: Option<SpaceReport>,
     /// Set if it is missing, fails or keeps lying.
     pub fault: Option<String>,
-    /// What holds up its filling or retiring.
+    /// What holds up its filling, its retiring, or the leaving of its broken copies.
     pub waits_for: Option<String>,
 }
 
@@ -128,7 +128,6 @@ impl Host {
                 Duty::Retire if is_empty => DiskState::Retired,
                 Duty::Retire => DiskState::Retiring,
             };
-            let is_busy = matches!(state, DiskState::Filling | DiskState::Retiring);
             let obstacle = volume
                 .obstacles
                 .lock()
@@ -148,7 +147,7 @@ impl Host {
                 old_copies,
                 space: volume.pacer.space().report(),
                 fault,
-                waits_for: obstacle.filter(|_| is_busy),
+                waits_for: obstacle.filter(|_| state != DiskState::Retired),
             }
         };
         let disks = manifest.disks.keys().filter(|_| !manifest.is_single());

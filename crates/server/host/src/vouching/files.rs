@@ -8,6 +8,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use candor_process::files::Inode;
+use candor_process::small_file;
 use candor_replica::NodeMemory;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,13 +31,20 @@ pub(super) struct MemoryFiles {
     /// The one that holds less.
     next: usize,
     has_synced_name: [bool; 2],
+    /// The folder in which they were read. `None` if neither was intact, and one could not be read.
+    read_in: Option<Inode>,
+    /// What they turned out to have after the start. Each save keeps it, for the next start.
+    found_later: NodeMemory,
 }
 
 impl MemoryFiles {
     /// A file that is missing, garbled or unreadable adds nothing. Without either, the node is new.
     pub fn load(folder: &Path) -> (Self, NodeMemory) {
+        let (inode, mut has_read_error) = (inode_of(folder), false);
         let found = NAMES.map(|name| {
-            let stored: Stored = read_checked(&folder.join(name))?;
+            let read = try_read_checked(&folder.join(name));
+            has_read_error |= read.is_err();
+            let stored: Stored = read.ok()??;
             (stored.format == FORMAT).then_some(stored.memory)
         });
         let mut memory = NodeMemory::default();
@@ -47,12 +56,28 @@ impl MemoryFiles {
             folder: folder.to_owned(),
             next: usize::from(found[0].as_ref() == Some(&memory)),
             has_synced_name: [false; 2],
+            read_in: inode.filter(|_| !has_read_error || found.iter().any(Option::is_some)),
+            found_later: NodeMemory::default(),
         };
         (files, memory)
     }
 
+    /// It overwrites no files unread, such as those of a folder that was mounted since.
     pub fn save(&mut self, memory: &NodeMemory) -> io::Result<()> {
-        let (format, memory) = (FORMAT, memory.clone());
+        if self.read_in.is_none() || self.read_in != inode_of(&self.folder) {
+            let (files, found_later) = Self::load(&self.folder);
+            if files.read_in.is_none() {
+                return Err(io::Error::other(
+                    "they cannot be read; if that lasts, remove them",
+                ));
+            }
+            *self = Self {
+                found_later,
+                ..files
+            };
+        }
+        let (format, mut memory) = (FORMAT, memory.clone());
+        memory.merge(&self.found_later);
         let bytes = encode(&Stored { format, memory });
         NAMES.iter().try_for_each(|_| self.write_next(&bytes))
     }
@@ -95,17 +120,51 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    let text = fs::read_to_string(path).ok()?;
+    try_read_checked(path).ok()?
+}
+
+fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    let text = small_file::read_text(path)?.unwrap_or_default();
     let mut lines = text.lines();
-    let body = lines.next()?;
-    (lines.next()? == checksum_line(body)).then(|| serde_json::from_str(body).ok())?
+    let body = lines
+        .next()
+        .filter(|it| lines.next() == Some(&checksum_line(it)));
+    Ok(body.and_then(|it| serde_json::from_str(it).ok()))
+}
+
+fn inode_of(folder: &Path) -> Option<Inode> {
+    fs::metadata(folder).ok().map(|it| Inode::of(&it))
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests {
     use candor_replica::NodeId;
 
     use super::*;
+
+    #[test]
+    fn votes_that_could_not_be_read_at_the_start_are_not_overwritten() {
+        let folder = tempfile::tempdir().unwrap();
+        let with = |node| NodeMemory {
+            enrolled: [NodeId(node)].into(),
+            ..NodeMemory::default()
+        };
+        let load = || MemoryFiles::load(folder.path());
+        load().0.save(&with(1)).unwrap();
+        let paths = NAMES.map(|it| folder.path().join(it));
+        for path in &paths {
+            fs::rename(path, path.with_extension("away")).unwrap();
+            fs::create_dir(path).unwrap();
+        }
+        let (mut files, _) = load();
+        for path in &paths {
+            fs::remove_dir(path).unwrap();
+            fs::rename(path.with_extension("away"), path).unwrap();
+        }
+        files.save(&with(2)).unwrap();
+        assert_eq!(load().1.enrolled.len(), 2);
+    }
 
     #[test]
     fn one_damaged_file_loses_nothing_and_is_the_first_to_be_overwritten() {
