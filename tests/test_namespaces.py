@@ -127,7 +127,7 @@ class Restoring(ArchiveCase):
         before.ok("CREATE A/B")
         self.cluster.command("user namespace", USER, "--prefix", "INBOX\\", "--separator", "\\")
         before.socket.sendall(b"a DELETE A/B\r\n")
-        self.assertRegex(before.input.read(), rb"^\* BYE")
+        self.assertRegex(before.input.read(), rb"^(\* OK Still working\r\n)*\* BYE")
         then = moment()
         self.cluster.command("user delete", USER)
         result = self.cluster.command("user restore", USER, "--at", then)
