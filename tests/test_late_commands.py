@@ -22,7 +22,7 @@ class UntoldMail(ClusterCase):
 
     def test_the_client_is_asked_for_however_fresh_its_command_is(self):
         commands = ["DELETE {}", "EXPUNGE", "UID EXPUNGE 1:100", "UID EXPUNGE 1:100000", "CLOSE"]
-        commands.append("UID STORE 1:100 +FLAGS (\\Deleted)")
+        commands += ["UID MOVE 1:100 INBOX", "UID STORE 1:100 +FLAGS (\\Deleted)"]
         for number, command in enumerate(commands):
             with self.subTest(command):
                 folder = f"Work{number}"
@@ -31,7 +31,7 @@ class UntoldMail(ClusterCase):
                 self.owner.ok(f"APPEND {folder} (\\Deleted)", mail.message("untold"))
                 self.assertIn(PROBE, self.late.ok(command.format(folder)).untagged)
         left = [self.owner.status(f"Work{number}")["MESSAGES"] for number in range(1, len(commands))]
-        self.assertEqual((self.owner.run("STATUS Work0 (MESSAGES)").status, left), ("NO", [0, 0, 0, 0, 1]))
+        self.assertEqual((self.owner.run("STATUS Work0 (MESSAGES)").status, left), ("NO", [0, 0, 0, 0, 0, 1]))
 
     def test_it_is_asked_for_if_it_was_told_only_after_it_had_sent_the_command(self):
         self.owner.ok("APPEND INBOX", mail.message("untold"))

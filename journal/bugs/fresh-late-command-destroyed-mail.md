@@ -14,7 +14,8 @@ A first try sent DELETE as a change for empty folders alone, to spare those the 
 A proxy that keeps its own connection open acknowledges the line. The node then sees the very bytes of a live client, so it could stop that DELETE only by refusing the live one too.
 A late STORE of other flags, or of known messages, can still overwrite a flag within 0.1 s. To ask before each racing STORE would hold the mailbox for a round trip to the client each time.
 
-The first fix took the session's MODSEQ after `UID EXPUNGE 1:*` had read the news, as its tester found. It also counted the news of an earlier pipelined command as known. Neither counts now.
+The first fix took the session's MODSEQ after `UID EXPUNGE 1:*` had read the news, as its tester found. It also counted the news of an earlier pipelined command as known. Neither counts now. A MOVE of untold mail is asked for too.
+A client that takes over 0.7 s to acknowledge is asked only once, and then by the rule of 0.1 s. Otherwise it would outlast each hold of a busy mailbox.
 
 **Cost.** A round trip to the client with its delayed acknowledgement, and for such an EXPUNGE a second commit. Until `upgrade finish`, every EXPUNGE and CLOSE pays the round trip.
 

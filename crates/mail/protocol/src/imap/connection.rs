@@ -30,6 +30,8 @@ const MAX_ANNOUNCEMENT_BYTES: usize = 40 * 1024;
 const PROBE: &[u8] = b"* OK Still working\r\n";
 /// Long enough for a proxy to hear from a distant client that it has gone.
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// A client that is slower to acknowledge would lose each hold of a busy mailbox, if it were asked at every sending.
+const SLOW_PROBE_TIME: Duration = Duration::from_millis(700);
 /// Mail apps give a silent server 20 s or more.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -428,6 +430,7 @@ impl<T: Transport> Caller for Connection<T> {
             (self.input.heard_at, self.is_ahead_of_news) = (asked, false);
             // Or a slow line would be probed at each sending. Its silence still counts.
             self.command_began = Instant::now();
+            self.reaches_untold_mail &= asked.elapsed() < SLOW_PROBE_TIME;
             return true;
         }
         // Half of the line may have gone, so nothing can follow it.

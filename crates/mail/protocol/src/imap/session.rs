@@ -416,7 +416,10 @@ fn changes_mail(command: &Command, has_selected: bool) -> Option<bool> {
 fn deletes_mail(command: &Command) -> bool {
     match command {
         Command::Store(it) => it.edit != FlagEdit::Remove && it.flags.has(Flags::DELETED),
-        _ => matches!(command, Command::Expunge(_) | Command::Close),
+        _ => matches!(
+            command,
+            Command::Expunge(_) | Command::Close | Command::Move(..)
+        ),
     }
 }
 

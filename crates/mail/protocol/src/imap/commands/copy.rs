@@ -80,7 +80,10 @@ async fn change_alone(
     to: String,
     remove: bool,
 ) -> Result<Answer, Failure> {
+    let last_told = selection.view.last_told();
     let uids = selection.uids_to_change(target).await?;
+    // It may move them to Trash.
+    selection.connection.reaches_untold_mail |= remove && uids.max() > Some(last_told);
     // RFC 2180 wants none copied if one is gone.
     let needs_all = target.has_sequence_numbers() && uids.len() > 1;
     let can_ask_for_all = selection.user.has_checked_changes();

@@ -49,3 +49,14 @@ async fn a_fetch_probes_only_once_its_download_has_left() {
     let mut connection = Connection::new(line, Arc::default());
     assert!(Fetcher(&mut connection).still_waits(Duration::MAX).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_client_is_not_asked_again_at_each_sending() {
+    for (seconds, is_asked_again) in [(0, true), (2, false)] {
+        let line = SlowLine(Instant::now() + Duration::from_secs(seconds));
+        let mut connection = Connection::new(line, Arc::default());
+        connection.reaches_untold_mail = true;
+        assert!(connection.still_waits(Duration::MAX).await);
+        assert_eq!(connection.reaches_untold_mail, is_asked_again);
+    }
+}
