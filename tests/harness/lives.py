@@ -37,6 +37,7 @@ class Account:
     old_password: str = "never-set"
     is_suspended: bool = False
     is_held: bool = False
+    held_since: float = 0
     # The folder of each subject, and a time before it came there.
     messages: dict[str, tuple[str, float]] = field(default_factory=dict)
     kept: set[str] = field(default_factory=set)
@@ -173,7 +174,7 @@ class Lives(AccountSteps):
     def toggle_hold(self) -> None:
         account = self.pick([it for it in self.accounts() if it.is_held] or self.accounts())
         self.order("hold release" if account.is_held else "hold place", account.name)
-        account.is_held ^= True
+        account.is_held, account.held_since = not account.is_held, time.monotonic()
 
     def set_password(self) -> None:
         account = self.pick(self.accounts())
@@ -276,7 +277,9 @@ class Lives(AccountSteps):
             left = set(map(subject_of, session.bodies("Parked").values()))
             self.account_for_expiry(account, left | {it for it, at in account.messages.items() if at[0] != "Trash"})
             time.sleep(TRASH_SECONDS + 1)
-            account.move("Trash", "Trash")
+            # A folder that a migration or a restore has given the use keeps it under any name.
+            if rb"\Trash" not in session.ok('LIST "" Parked').lines("LIST")[0]:
+                account.move("Trash", "Trash")
             session.ok("RENAME Parked Trash")
         self.set_expiry(TRASH_SECONDS)
 
@@ -287,6 +290,9 @@ class Lives(AccountSteps):
             is_due = folder == "Trash" and age > TRASH_SECONDS and not account.source
             assert is_due, f"{subject} has gone from {folder} of {account.name} after {age:.1f} s, for no reason"
             account.lose(subject)
+            # It may have expired unseen before the hold, while the account was suspended.
+            if since + TRASH_SECONDS < account.held_since:
+                account.kept.discard(subject)
 
     def note_meaning(self, subject: str, *id: Any) -> None:
         assert self.meanings.setdefault(id, subject) == subject, f"{id} was {self.meanings[id]}, and is {subject}"
