@@ -76,12 +76,18 @@ pub(crate) fn release(pages: &mut dyn WritePages, address: &Address, now: Time) 
 
 /// A change that takes many steps decides once, as it begins, whether it keeps what it removes.
 impl Mailbox<'_> {
+    /// What it keeps only out of doubt is destroyed once that has ended, unless it is held by then.
     fn decide_to_keep(&self, pages: &mut dyn WritePages, now: Time) -> Result<bool> {
         if self.is_under_legal_hold {
             return Ok(true);
         }
-        Ok(!doubt::are_confirmed(pages, now.timeline)?
-            && level::allows(pages, crate::RETENTION_LEVEL)?)
+        let may_be_held = !doubt::are_confirmed(pages, now.timeline)?
+            && level::allows(pages, crate::RETENTION_LEVEL)?;
+        if may_be_held {
+            let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
+            expiry::schedule_at(pages, self.address, soon, now)?;
+        }
+        Ok(may_be_held)
     }
 
     pub fn start_of_expunge(

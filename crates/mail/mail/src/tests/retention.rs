@@ -357,7 +357,7 @@ fn what_is_deleted_after_a_forcing_is_kept_until_the_operator_has_said_who_is_he
         }
         lone.must(ANN, Change::ConfirmAccounts);
         lone.pass_days(1);
-        assert!(!is_held_again || lone.all_hidden(ANN).len() == 2);
+        assert_eq!(lone.all_hidden(ANN).len(), 2 * usize::from(is_held_again));
     }
 }
 

@@ -102,10 +102,6 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     if records::first_key(pages, TREE, KeyRange::prefix(&[DUE]))?.is_none() {
         return Ok(Progress::Done);
     }
-    // A forcing or a restore may have undone a legal hold.
-    if unless_damaged(doubt::are_confirmed(pages, now.timeline))? != Some(true) {
-        return Ok(Progress::Done);
-    }
     let (saved, interval) = (Served::read(pages)?, EXPIRY_INTERVAL.as_secs());
     let served = saved.until(now);
     let hour = served.seconds / interval;
@@ -115,6 +111,10 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
     let end = [&[DUE][..], &(hour + 1).to_be_bytes()].concat();
     let range = KeyRange::new(&[DUE][..]..&end[..]);
     let keys = records::keys(pages, TREE, range, MAX_ACCOUNTS_AT_ONCE)?;
+    // A forcing or a restore may have undone a legal hold.
+    if keys.is_empty() || unless_damaged(doubt::are_confirmed(pages, now.timeline))? != Some(true) {
+        return Ok(Progress::Done);
+    }
     let mut has_destroyed = false;
     for key in &keys {
         let address = (key.get(end.len()..)).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
