@@ -125,3 +125,20 @@ fn no_folder_gets_the_id_or_the_uidvalidity_of_one_that_was_forgotten() {
             .unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "the MAILBOXID came again")]
+fn no_folder_gets_the_id_of_one_of_very_many_that_were_forgotten() {
+    let mut ids = BTreeSet::new();
+    for (skips, count) in [(0, 300), (1, 1)] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.skips = skips;
+        for name in (0..count).map(|it| format!("{skips}-{it}")) {
+            lone.must(ANN, create_folder(&name));
+            assert!(
+                ids.insert(lone.folder_object_id(&name)),
+                "the MAILBOXID came again"
+            );
+        }
+    }
+}

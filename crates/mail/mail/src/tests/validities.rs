@@ -275,3 +275,14 @@ fn a_folder_keeps_its_validity_however_many_other_names_were_used() {
         "its UIDVALIDITY has changed"
     );
 }
+
+#[test]
+#[should_panic(expected = "both show one UIDVALIDITY")]
+fn two_restores_in_one_second_show_different_validities() {
+    let [one, other] = [(); 2].map(|()| {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.lead_in(lone.time().epoch.next_timeline(lone.unix_seconds).unwrap());
+        lone.validity(INBOX)
+    });
+    assert_ne!(one, other, "both show one UIDVALIDITY");
+}
