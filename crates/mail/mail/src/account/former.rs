@@ -8,11 +8,12 @@ use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Former, LastValidity, Listing, Spent, records};
+use crate::schema::{Former, LastValidity, Line, Listing, Spent, level, records};
 use crate::{Access, Account, AccountId, Address, Incarnation, Revival, UidValidity};
 
 /// With this limit the record never spills.
 pub(crate) const MAX_LINE: usize = 16;
+const EARLIER_LINES_LEVEL: u64 = 5;
 
 impl AccountId {
     fn of(listing: &Listing) -> Self {
@@ -27,13 +28,29 @@ impl Former {
     fn has(&self, account: &AccountId) -> bool {
         self.line.contains(account)
     }
+
+    /// Makes `line` that of this account, and keeps the one that it replaces.
+    fn turn_to(&mut self, pages: &mut dyn ReadPages, account: AccountId) -> Result<()> {
+        if self.has(&account) {
+            return Ok(());
+        }
+        let earlier = &mut self.earlier_lines;
+        let place = earlier.iter().position(|it| it.accounts.contains(&account));
+        let own = place.map_or(vec![account], |at| earlier.remove(at).accounts);
+        let accounts = replace(&mut self.line, own);
+        if self.had_aliases && accounts.len() > 1 && level::allows(pages, EARLIER_LINES_LEVEL)? {
+            earlier.push(Line { accounts });
+        }
+        Ok(())
+    }
 }
 
 fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Former>> {
     records::get(pages, graveyard::TREE, &graveyard::former_key(address))
 }
 
-fn put(pages: &mut dyn WritePages, address: &Address, former: &Former) -> Result<()> {
+fn put(pages: &mut dyn WritePages, address: &Address, former: &mut Former) -> Result<()> {
+    former.trim();
     records::put(
         pages,
         graveyard::TREE,
@@ -67,7 +84,7 @@ pub(crate) fn take_last_validity(
     };
     let last = former.last_validity.take();
     if last.is_some() {
-        put(pages, address, &former)?;
+        put(pages, address, &mut former)?;
     }
     Ok(last)
 }
@@ -96,7 +113,7 @@ pub(crate) fn remember_name(
         *last = last.in_timeline(timeline);
         last.shown = last.shown.max(highest.0);
     }
-    put(pages, address, &former)
+    put(pages, address, &mut former)
 }
 
 /// Before the account is deleted.
@@ -107,19 +124,16 @@ pub(crate) fn remember(
     timeline: Epoch,
 ) -> Result<()> {
     let listing = directory::require(pages, address)?;
-    let (mut line, mut spent) = find(pages, address)?
-        .map(|it| (it.line, it.spent))
-        .unwrap_or_default();
-    let ended = AccountId::of(&listing);
-    if !line.contains(&ended) {
-        line = vec![ended];
-    }
-    spent.inherit(pages, &listing, timeline)?;
-    let former = Former {
-        line,
+    let mut before: Former = find(pages, address)?.map_or_else(records::blank, Ok)?;
+    before.turn_to(pages, AccountId::of(&listing))?;
+    before.spent.inherit(pages, &listing, timeline)?;
+    let mut former = Former {
+        line: before.line,
+        earlier_lines: before.earlier_lines,
+        is_marked: false,
         account: listing.account,
         access: listing.access,
-        spent,
+        spent: before.spent,
         had_aliases: listing.naming.has_aliases,
         keeps_up_with_epochs: listing.keeps_up_with_epochs,
         last_validity: listing
@@ -131,7 +145,7 @@ pub(crate) fn remember(
                 own_timeline: listing.arrival.timeline(timeline),
             }),
     };
-    put(pages, address, &former)
+    put(pages, address, &mut former)
 }
 
 /// `locked` stands in for an account whose last passwords are not known.
@@ -157,18 +171,15 @@ pub(crate) fn revive(
         is_suspended: true,
         ..Access::default()
     };
-    let mut former = match former {
-        Some(former) if former.has(&was) => former,
-        other => Former {
-            line: vec![was],
-            last_validity: None,
-            had_aliases: false,
-            account: locked.clone(),
-            access: suspended.clone(),
-            keeps_up_with_epochs: other.as_ref().is_some_and(|it| it.keeps_up_with_epochs),
-            spent: other.map(|it| it.spent).unwrap_or_default(),
-        },
-    };
+    let mut former: Former = former.map_or_else(records::blank, Ok)?;
+    if !former.has(&was) {
+        former.turn_to(pages, was)?;
+        // Nothing tells any more, so it may have.
+        former.had_aliases = level::allows(pages, crate::ALIASES_LEVEL)?;
+        (former.account, former.access) = (locked.clone(), suspended.clone());
+    } else if !former.has_passwords() {
+        (former.account, former.access) = (locked.clone(), suspended.clone());
+    }
     // They serve once. If the new account is lost and not deleted, they may be out of date.
     let account = replace(&mut former.account, locked.clone());
     let access = replace(&mut former.access, suspended);
@@ -198,5 +209,5 @@ pub(crate) fn revive(
     }
     former.last_validity = None;
     former.line.push(AccountId::of(&listing));
-    put(pages, address, &former).map(|()| revival)
+    put(pages, address, &mut former).map(|()| revival)
 }

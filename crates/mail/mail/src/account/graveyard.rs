@@ -9,6 +9,7 @@
 //! 9, hour u64, address   (empty) an account with hidden mail that is due by then
 //! 16             the table of slots, once more: see `handover::table`
 //! 17             see `stamping`
+//! 18             see `former_passwords`
 //! 21 and 22      see `outbox::schedule`
 //! 30             see `folder::conversion`
 //! 31 and 32      see `tails::worklist`
@@ -34,6 +35,8 @@ const GRAVE: u8 = 1;
 pub(crate) const FORMER: u8 = 2;
 pub(crate) const SERVED: &[u8] = &[8];
 pub(crate) const DUE: u8 = 9;
+/// As [`highest_forgotten`]: some slots have come from a database that was forced or restored.
+pub(crate) const FORGOTTEN_BY_SOURCE: FolderId = FolderId(u32::MAX - 1);
 const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
@@ -54,6 +57,17 @@ pub(crate) fn highest_shown(pages: &mut dyn ReadPages, timeline: Epoch) -> Resul
 pub(crate) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
     Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
+}
+
+/// What goes with slots that leave. Their target's timeline does not show that a forcing or a restore
+/// may have undone accounts there.
+pub(crate) fn forgotten_for_target(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<FolderId> {
+    let least = if timeline == Epoch(0) {
+        0
+    } else {
+        FORGOTTEN_BY_SOURCE.0
+    };
+    Ok(FolderId(highest_forgotten(pages)?.0.max(least)))
 }
 
 /// Whether a page of the directory or of this tree has ever been given up.

@@ -7,6 +7,7 @@ pub(crate) mod directory;
 pub(crate) mod disk_space;
 pub(crate) mod doubt;
 pub(crate) mod former;
+pub(crate) mod former_passwords;
 pub(crate) mod graveyard;
 mod last_login;
 pub(crate) mod limits;

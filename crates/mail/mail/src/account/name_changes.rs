@@ -25,7 +25,11 @@ pub(crate) fn shown(
     let buried = graveyard::highest_shown(pages, timeline)?;
     let by_earlier_holders = match former::highest_shown(pages, address, timeline)? {
         Some(own) => own.max(buried),
-        None => graveyard::highest_forgotten(pages)?.0.min(buried),
+        None => match graveyard::highest_forgotten(pages)? {
+            // That source still had its records of deletions, and they came along.
+            graveyard::FORGOTTEN_BY_SOURCE => 0,
+            forgotten => forgotten.0.min(buried),
+        },
     };
     let mut by_any_account = by_earlier_holders.max(buried);
     if let Some(mailbox) = Mailbox::find(pages, address)? {

@@ -91,7 +91,7 @@ pub(crate) fn query(pages: &mut dyn ReadPages, export: &Export, now: Time) -> Re
         }
         Export::UsedIds => Exported::UsedIds(UsedIds {
             highest: FolderId(graveyard::highest_shown(pages, now.timeline)?),
-            forgotten: graveyard::highest_forgotten(pages)?,
+            forgotten: graveyard::forgotten_for_target(pages, now.timeline)?,
         }),
     };
     let pages = outside;

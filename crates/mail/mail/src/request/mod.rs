@@ -11,7 +11,7 @@ use candor_store::{PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, graveyard, stamping};
+use crate::account::{directory, former_passwords, graveyard, stamping};
 use crate::folder::conversion;
 use crate::job::{Result, Stop, Stride, Time, meter};
 use crate::message::uploads;
@@ -136,6 +136,7 @@ pub(crate) fn tidy(
 ) -> Result<Progress> {
     if outbox::schedule::rebuild(pages, is_fenced)? == Progress::More
         || stamping::step(pages, now)? == Progress::More
+        || former_passwords::step(pages, now)? == Progress::More
     {
         return Ok(Progress::More);
     }

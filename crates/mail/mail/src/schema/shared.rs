@@ -3,7 +3,7 @@
 use candor_store::{Epoch, PageId};
 
 use super::Spent;
-use super::records::Record;
+use super::records::{MAX_INLINE_BYTES, Record, Stored};
 use super::tagged::{fields, record, variants};
 use crate::{Access, Account, Address, AppPassword, FolderId, Namespace, Owner};
 use crate::{AccountId, Alias, DefaultFolder, Naming};
@@ -76,6 +76,23 @@ record! {
         34 => last_validity: Option<LastValidity>,
         /// Level 4. They lead again to an account that a restore makes of it.
         50 => had_aliases: bool,
+        /// Level 5. Those of earlier owners, oldest first. Their aliases need them after a restore.
+        60 => earlier_lines: Vec<Line>,
+        /// Level 5. The next [`PasswordWalk`] takes the hashes out.
+        61 => is_marked: bool,
+    }
+
+    struct Line {
+        1 => accounts: Vec<AccountId>,
+    }
+
+    /// Level 5. See `former_passwords`.
+    struct PasswordWalk {
+        /// Until the next, as of `stamp`. Zero while one is under way.
+        1 => seconds_left: u64,
+        2 => stamp: u64,
+        /// The last address that it has passed.
+        3 => after: bytes::Bytes,
     }
 
     /// The next account goes on from this. Its database's own count follows other timelines.
@@ -110,3 +127,19 @@ variants!(Owner {
 });
 
 impl Record for Conversion {}
+impl Record for PasswordWalk {}
+
+impl Former {
+    /// Drops the oldest lines that would make it spill, even once it is marked.
+    pub(crate) fn trim(&mut self) {
+        const MARK_BYTES: usize = 3;
+        while !self.earlier_lines.is_empty() {
+            let mut bytes = Vec::new();
+            self.encode(&mut bytes);
+            if bytes.len() + MARK_BYTES <= MAX_INLINE_BYTES {
+                break;
+            }
+            self.earlier_lines.remove(0);
+        }
+    }
+}

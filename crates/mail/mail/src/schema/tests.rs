@@ -221,9 +221,13 @@ fn the_largest_record_of_an_address_does_not_spill() {
     };
     let mut spent = Spent::default();
     (0..1000).for_each(|it| spent.insert(UidValidity(u32::MAX - it)));
-    let former = Former {
+    let mut former = Former {
         last_validity: None,
         had_aliases: true,
+        earlier_lines: Vec::from_iter((0..100).map(|_| Line {
+            accounts: vec![life; 2],
+        })),
+        is_marked: true,
         keeps_up_with_epochs: true,
         line: vec![life; crate::account::former::MAX_LINE],
         account: Account {
@@ -237,6 +241,7 @@ fn the_largest_record_of_an_address_does_not_spill() {
         },
         spent,
     };
+    former.trim();
     assert!(bytes_of(&former).len() <= MAX_INLINE_BYTES);
 }
 

@@ -191,6 +191,8 @@ layouts! {
     Former = |from| Self {
         last_validity: None,
         had_aliases: false,
+        earlier_lines: Vec::new(),
+        is_marked: false,
         line: from.list(|from| {
             let (inbox, created_in, _until): (_, _, u32) = from.take()?;
             Ok(crate::AccountId { inbox: FolderId(inbox), created_in: Epoch(created_in) })

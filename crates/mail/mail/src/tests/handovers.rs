@@ -320,6 +320,17 @@ fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_ope
     assert!(convert(&mut target));
 }
 
+#[test]
+fn the_doubt_about_a_forced_databases_uidvalidities_goes_with_its_slots() {
+    let ((mut source, _), mut target) = (Lone::with_accounts(CACHE_BYTES), Lone::receiving());
+    source.must(ANN, Change::DeleteAccount);
+    source.lead_in(timeline_after(Epoch(1)));
+    source.copy_ann_to(&mut target);
+    target.must(ANN, create_accounts([ANN]));
+    target.transfer(INBOX, super::transfers::KEPT);
+    assert_ne!(target.validity(INBOX), super::transfers::KEPT);
+}
+
 fn timeline_after(epoch: Epoch) -> Epoch {
     epoch.next_timeline(1_800_000_000).unwrap()
 }

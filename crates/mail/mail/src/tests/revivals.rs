@@ -57,6 +57,42 @@ fn two_owners_of_an_address_get_nothing_of_each_other() {
     assert_eq!(lone.revive(second), Revival::Taken);
 }
 
+#[test]
+fn an_alias_leads_to_its_account_after_restores_past_other_owners() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, Change::EditNames(NameEdit::ExpectAliases));
+    let alias = Query::RecipientOfAlias(lone.login().2.account_id());
+    for _ in 0..3 {
+        let was = lone.login().2;
+        lone.must(ANN, Change::DeleteAccount);
+        lone.must(ANN, create_accounts([ANN]));
+        assert_eq!(lone.ask(ANN, alias.clone()), Err(Refusal::NoSuchAccount));
+        lone.must(ANN, Change::DeleteAccount);
+        lone.revive(was);
+        lone.ask(ANN, alias.clone()).unwrap();
+    }
+}
+
+#[test]
+fn a_deleted_accounts_passwords_are_kept_for_a_month_and_gone_after_two() {
+    let others = Vec::from_iter((0..100).map(|it| format!("a{it}@example.org")));
+    for (days, expected) in [(29, Revival::Made), (61, Revival::MadeLocked)] {
+        for days_before in [0, 1, 30] {
+            let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+            lone.must(ANN, create_accounts(&others));
+            (others.iter()).for_each(|it| _ = lone.must(it, Change::DeleteAccount));
+            (0..days_before).for_each(|_| lone.pass_days(1));
+            let was = lone.login().2;
+            lone.must(ANN, Change::DeleteAccount);
+            for _ in 0..days {
+                lone.lead();
+                lone.pass_days(1);
+            }
+            assert_eq!(lone.revive(was), expected, "{days_before} {days}");
+        }
+    }
+}
+
 /// After a loss, the first account of an address has the same ids in every timeline.
 fn added_after_loss(is_later: bool) -> (Incarnation, Lone) {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
