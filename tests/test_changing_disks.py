@@ -1,6 +1,6 @@
 """A copy that changes disks keeps its database safe, and the files that it leaves go only with proof."""
 
-from harness import mail
+from harness import mail, small_disks
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
 from harness.events import metrics
@@ -63,6 +63,45 @@ class InService(TwoDisks):
         self.assertIn("lost a write", disk_reports(self.node)[2]["fault"])
         self.assertEqual(disk_reports(self.node)[1]["databases"], [0])
         self.cluster.wait_healthy()
+
+
+class FaultyOldDisk(TwoDisks):
+    def test_its_unseen_damage_is_not_held_against_the_new_one(self) -> None:
+        self.assertTrue(self.deliver(0, 2_000_000))
+        self.assert_copies_identical()
+        self.old.rot("db0/pages", bits=40)
+        self.order("retire", 1, "--wait")
+        blamed = wait_until(lambda: {it["disk"] for it in self.cluster.incidents()}, "an incident")
+        self.assertEqual(blamed, {str(self.node.data / "disk1")})
+
+    def test_a_read_that_hangs_there_is_not_held_against_the_new_one(self) -> None:
+        self.assert_copies_identical()
+        self.old.lie("hang", "db0/pages", limit=1)
+        self.order("retire", 1)
+        self.await_arrival()
+        self.assertNotIn("failed to take a copy", self.node.logged())
+
+    def test_after_a_read_error_no_duplicate_stays_on_the_new_one(self) -> None:
+        self.assert_copies_identical()
+        self.old.lie("read_error", "db0/log")
+        self.order("retire", 1)
+        self.await_arrival()
+        wait_until(lambda: not (self.node.data / "disk2/arriving/db0").exists(), "the duplicate to go", 20)
+
+
+class SmallNewDisk(NodeDisksCase):
+    def test_a_copy_with_read_errors_needs_room_there_only_once(self) -> None:
+        small_disks.mount(self, self.new_cluster(databases=1, users=1, disks=2), [200])
+        old = self.mount("disk1")
+        self.start_with_mail()
+        for _ in range(18):
+            self.assertTrue(self.deliver(0, 4_000_000))
+        self.assert_copies_identical()
+        old.lie("read_error", "db0/log")
+        old.lie("slow", "db0/pages", delay_ms=20)
+        self.order("retire", 1)
+        wait_until(lambda: disk_reports(self.node)[2]["databases"], self.describe)
+        self.assert_has_all_mail()
 
 
 class WithEtcd(TwoDisks):

@@ -1,6 +1,6 @@
 //! Takes a working copy to another disk of its node, with its files. To the database this is a restart.
 //!
-//! 1. The files are duplicated while the copy serves, again and again, until little has changed.
+//! 1. The copy is verified. Its files are duplicated while it serves, again and again, until little has changed.
 //! 2. The copy closes, at a time when the other two are whole. The last changes are duplicated.
 //! 3. The manifest names the new disk, and the copy opens there under the folder id that it had.
 //! 4. `disposal` deletes the old files.
@@ -54,6 +54,7 @@ impl Host {
         });
         copying.from.queue.changes.start(database);
         let (mut mirror, mut last) = (copying.begin().await?, u64::MAX);
+        copying.verify_source().await?;
         loop {
             let pieces;
             (mirror, pieces) = copying.catch_up(mirror, true).await?;
@@ -99,6 +100,19 @@ impl Copying {
             Ok(Mirror::begin(&from, claim, progress)?)
         })
         .await
+    }
+
+    /// Damage that was copied unseen would be held against the new disk.
+    async fn verify_source(&self) -> Result<(), MirrorError> {
+        let mut verifying = std::pin::pin!(self.host.reads_every_page_right(self.database));
+        while self.is_wanted() && !self.host.is_broken(self.database) {
+            match timeout(LOOK_EVERY, &mut verifying).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => break,
+                Err(_) => {}
+            }
+        }
+        Err(MirrorError::Interrupted)
     }
 
     async fn catch_up(&self, mut mirror: Mirror, serves: bool) -> Result<(Mirror, u64), Obstacle> {
@@ -167,7 +181,6 @@ impl Copying {
                 stepped_at = Instant::now();
             }
         }
-        // A hang of the old disk shows in the copy that runs there.
         if self.is_wanted() && !self.host.is_broken(self.database) {
             self.to.note_refused_copy("it hangs");
         }

@@ -328,6 +328,7 @@ impl Host {
             "database {database}: this copy has left disk {from}, and starts anew on disk {to}, {how}"
         );
         old.note_opening(database, true);
+        old.uncopyable.lock().remove(&database);
         // Nothing waits for this, since that disk may hang.
         self.0.runtime.spawn_blocking(move || old.release(database));
     }

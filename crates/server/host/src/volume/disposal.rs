@@ -105,7 +105,7 @@ impl Host {
         (is_whole && !record.doubted).then_some(record)
     }
 
-    async fn reads_every_page_right(&self, database: DatabaseId) -> bool {
+    pub(super) async fn reads_every_page_right(&self, database: DatabaseId) -> bool {
         let (through, verify) = (Position(0), true);
         let report = self.chore(self.me(), database, Chore { through, verify });
         report.await.is_some_and(|it| it.unrepairable == 0)
@@ -150,7 +150,6 @@ impl Host {
             return blocking(move || {
                 let (volumes, volume) = (&host.0.volumes, &claim.volume);
                 volumes.identify(volume).map_err(io::Error::other)?;
-                mirror::discard(&claim)?;
                 match verdict {
                     Verdict::Spare(proof) if may_be_deleted => volume.delete_copy(proof)?,
                     Verdict::Spare(_) => volume.note_finding(database, Finding::Spare),
@@ -190,7 +189,14 @@ pub(super) async fn keep_disposing(host: Host, volume: Arc<Volume>) {
         }
         let (saver, saved) = (host.clone(), volume.clone());
         // After a failure the next round tries again.
-        _ = blocking(move || saver.0.volumes.save_inventory(&saved)).await;
+        _ = blocking(move || {
+            saver
+                .0
+                .volumes
+                .save_inventory(&saved)
+                .and(mirror::discard_abandoned(&saved))
+        })
+        .await;
         let mut old = volumes.old_copies(&volume);
         let listed = volumes.manifest.read().old_copies.clone();
         for (database, _) in listed.into_iter().filter(|it| it.1 == volume.number) {

@@ -30,10 +30,18 @@ pub(super) enum Finding {
     Spare,
 }
 
-/// While it lasts, the folder is no copy's home, and nobody else fills or deletes it.
+/// While it lasts, the folder becomes no copy's home, and nobody else fills or deletes it or its duplicate.
 pub(super) struct FolderClaim {
     pub volume: Arc<Volume>,
     pub database: DatabaseId,
+}
+
+impl FolderClaim {
+    /// Enough for the duplicate. The folder itself takes [`Volumes::claim_folder`].
+    pub fn take(volume: &Arc<Volume>, database: DatabaseId) -> Option<Self> {
+        let (is_free, volume) = (volume.claimed.lock().insert(database), volume.clone());
+        is_free.then(|| Self { volume, database })
+    }
 }
 
 impl Drop for FolderClaim {
@@ -140,12 +148,11 @@ impl Volumes {
         volume: &Arc<Volume>,
         database: DatabaseId,
     ) -> Option<FolderClaim> {
-        let (_changing, volume) = (self.changing.lock(), volume.clone());
+        let _changing = self.changing.lock();
         let is_free = self
             .home(database)
-            .is_none_or(|it| it.disk != volume.number)
-            && volume.claimed.lock().insert(database);
-        is_free.then(|| FolderClaim { volume, database })
+            .is_none_or(|it| it.disk != volume.number);
+        is_free.then(|| FolderClaim::take(volume, database))?
     }
 
     /// The disks that had an old copy or an entry of the database at the last look.

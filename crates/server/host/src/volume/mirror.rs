@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use candor_disk::{
-    BLOCK_BYTES, Buffer, DatabaseId, Disk, DiskError, FileDisk, FileId, FileKind, READ_ATTEMPTS,
+    BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind, Outcome, Request,
 };
 use candor_store::PAGE_BYTES;
 use roaring::RoaringBitmap;
@@ -20,11 +20,15 @@ use twox_hash::XxHash3_64;
 
 use super::Volume;
 use super::inventory::FolderClaim;
-use crate::disk::Changes;
+use super::manifest::numbered;
+use crate::disk::{Changes, DiskQueue};
 
 const FOLDER: &str = "arriving";
 const PIECES_A_WRITE: usize = 64;
 const WRITES_A_SYNC: usize = 32;
+const MAX_REST: Duration = Duration::from_secs(1);
+/// Shorter than a stall, which is therefore the new disk's.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MirrorError {
@@ -53,7 +57,7 @@ pub(super) struct Progress {
 
 pub(super) struct Mirror {
     database: DatabaseId,
-    source: Arc<dyn Disk>,
+    source: Arc<DiskQueue>,
     target: FileDisk,
     /// The files that have been copied from end to end.
     copied: BTreeSet<FileKind>,
@@ -70,7 +74,7 @@ impl Mirror {
         discard(&claim).map_err(at_target)?;
         Ok(Self {
             database: claim.database,
-            source: source.disk(),
+            source: source.queue.clone(),
             target: FileDisk::in_existing(&claim.volume.path.join(FOLDER)),
             copied: BTreeSet::new(),
             progress,
@@ -82,7 +86,13 @@ impl Mirror {
     /// While the copy `is_serving`, it leaves the disks idle for half of the time.
     pub fn catch_up(&mut self, mut changes: Changes, is_serving: bool) -> Result<u64, MirrorError> {
         let database = self.database;
-        let segments = self.source.segments(database).map_err(at_source)?;
+        let log = FileId {
+            database,
+            kind: FileKind::Log,
+        };
+        let Outcome::Segments(segments) = self.ask_source(Request::Segments { log })? else {
+            unreachable!("a listing ends in segments");
+        };
         let segments = segments.into_iter().map(FileKind::Segment);
         let kinds = BTreeSet::from_iter(FileKind::ALL.into_iter().chain(segments));
         for kind in self.copied.clone() {
@@ -97,7 +107,9 @@ impl Mirror {
             let file = FileId { database, kind };
             let mut pieces = changes.remove(&kind).unwrap_or_default().pieces;
             if self.copied.insert(kind) {
-                let length = self.source.length(file).map_err(at_source)?;
+                let Outcome::Length(length) = self.ask_source(Request::Length { file })? else {
+                    unreachable!("it was asked for a length");
+                };
                 pieces.insert_range(0..length.div_ceil(PAGE_BYTES as u64) as u32);
             }
             count += pieces.len();
@@ -118,8 +130,7 @@ impl Mirror {
         for &(offset, count) in runs {
             self.step()?;
             let began = Instant::now();
-            let (mut pieces, present) =
-                read(&*self.source, file, offset, count).map_err(at_source)?;
+            let (mut pieces, present) = pieces_of(self.ask_source(reading(file, offset, count))?);
             pieces.truncate(present.div_ceil(PAGE_BYTES));
             let checksums = checksums_of(&pieces);
             let Some(last) = pieces.last_mut() else {
@@ -132,14 +143,14 @@ impl Mirror {
             (self.target.write(file, offset, &pieces)).map_err(at_target)?;
             written.push((offset, checksums));
             if rests {
-                std::thread::sleep(began.elapsed());
+                std::thread::sleep(began.elapsed().min(MAX_REST));
             }
         }
         self.target.sync(file).map_err(at_target)?;
         for (offset, checksums) in written {
             self.step()?;
-            let (pieces, _) =
-                read(&self.target, file, offset, checksums.len()).map_err(at_target)?;
+            let read = reading(file, offset, checksums.len()).run(&self.target);
+            let (pieces, _) = pieces_of(read.map_err(at_target)?);
             if checksums_of(&pieces) != checksums {
                 return Err(at_target(format!(
                     "it has lost a write to {file} at byte {offset}"
@@ -147,6 +158,17 @@ impl Mirror {
             }
         }
         Ok(())
+    }
+
+    /// Through the old disk's queue, so that this thread never hangs on that disk.
+    fn ask_source(&self, request: Request) -> Result<Outcome, MirrorError> {
+        let (sender, result) = mpsc::channel();
+        self.source.submit(request, move |it| _ = sender.send(it));
+        let result = result
+            .recv_timeout(SOURCE_TIMEOUT)
+            .map_err(|_| at_source("the disk hangs"))?;
+        self.step()?;
+        result.map_err(at_source)
     }
 
     fn step(&self) -> Result<(), MirrorError> {
@@ -174,25 +196,39 @@ impl Mirror {
 }
 
 /// Removes a duplicate that was never put in place. No commit has relied on it.
-pub(super) fn discard(claim: &FolderClaim) -> io::Result<()> {
+fn discard(claim: &FolderClaim) -> io::Result<()> {
     match fs::remove_dir_all(folder_of(claim)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     }
 }
 
+/// Removes those that nobody is working on, whatever left them there.
+pub(super) fn discard_abandoned(volume: &Arc<Volume>) -> io::Result<()> {
+    let found = numbered(&volume.path.join(FOLDER), "db")?.into_iter();
+    (found.filter_map(|it| FolderClaim::take(volume, DatabaseId(it))))
+        .try_for_each(|it| discard(&it))
+}
+
 fn folder_of(claim: &FolderClaim) -> PathBuf {
     (claim.volume.path).join(format!("{FOLDER}/db{}", claim.database))
 }
 
-fn read(
-    disk: &dyn Disk,
-    file: FileId,
-    offset: u64,
-    count: usize,
-) -> Result<(Vec<Buffer>, usize), DiskError> {
-    let read = || disk.read_new(file, offset, count, PAGE_BYTES);
-    (1..READ_ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()))
+fn reading(file: FileId, offset: u64, pieces: usize) -> Request {
+    Request::Read {
+        file,
+        offset,
+        pieces,
+        piece_bytes: PAGE_BYTES,
+    }
+}
+
+/// With how many of their bytes lay inside the file.
+fn pieces_of(outcome: Outcome) -> (Vec<Buffer>, usize) {
+    let Outcome::Read { pieces, present } = outcome else {
+        unreachable!("a read ends in pieces");
+    };
+    (pieces, present)
 }
 
 fn checksums_of(pieces: &[Buffer]) -> Vec<u64> {

@@ -69,6 +69,8 @@ pub(crate) struct Volume {
     claimed: Mutex<BTreeSet<DatabaseId>>,
     /// The copies whose last opening failed.
     unopened: Mutex<BTreeSet<DatabaseId>>,
+    /// Those whose files could not be read for a move, and which therefore go without them.
+    uncopyable: Mutex<BTreeSet<DatabaseId>>,
     /// Those whose opening has gone on for long.
     slow_to_open: Mutex<BTreeSet<DatabaseId>>,
     /// As of the last look.
@@ -154,6 +156,7 @@ impl Volumes {
             space_is_due: Notify::new(),
             identify,
             unopened: Mutex::default(),
+            uncopyable: Mutex::default(),
             slow_to_open: Mutex::default(),
             has_recalled_lies: AtomicBool::new(false),
             copy_folders: Mutex::default(),

@@ -179,16 +179,19 @@ impl Relocation {
 }
 
 async fn move_working_copy(host: Host, database: DatabaseId, reason: Arc<Volume>) {
+    let from = host.0.volumes.of(database);
     let moving = async {
         // What a lying disk has lost would be held against the new one.
-        if host.is_broken(database) {
+        if host.is_broken(database) || from.uncopyable.lock().contains(&database) {
             return host.move_without_files(database).await;
         }
         host.can_spare_copy(database, host.me()).await?;
         let to = host.choose_target(database, true).await?;
         reason.note_obstacle(database, None);
         match host.move_with_files(database, to, &reason).await {
-            Err(Obstacle::Copying(MirrorError::Source(_))) => {
+            Err(Obstacle::Copying(why @ MirrorError::Source(_))) => {
+                tracing::error!("database {database}, on disk {}: {why}", from.number);
+                from.uncopyable.lock().insert(database);
                 host.move_without_files(database).await
             }
             outcome => outcome,
