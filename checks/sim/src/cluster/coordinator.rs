@@ -23,6 +23,8 @@ pub(super) struct Coordinator {
     /// How often each node's watch has broken. It outlasts being cut off.
     pub breaks: PerNode<u64>,
     room: Room,
+    /// While it is there, swaps that finish a move are put in it instead of being made.
+    held_swaps: Option<Vec<CoordinatorRequest>>,
     has_stopped_noting: bool,
     /// Some record has allowed UIDs to skip.
     pub has_had_skips: bool,
@@ -49,6 +51,7 @@ impl Coordinator {
             is_cut_off: PerNode::default(),
             breaks: PerNode::default(),
             room: Room::Plenty,
+            held_swaps: None,
             has_stopped_noting: false,
             has_had_skips: false,
         }
@@ -91,6 +94,24 @@ impl Cluster {
         self.story(format_args!("the coordinator is back"));
         self.coordinator.is_cut_off = PerNode::default();
         self.coordinator.room = Room::Plenty;
+    }
+
+    /// Runs until the swap that finishes the move is under way, and keeps it there.
+    pub fn hold_finishing_swap(&mut self) -> CoordinatorRequest {
+        self.coordinator.held_swaps = Some(Vec::new());
+        self.expect("the move does not finish", |it| {
+            it.coordinator.held_swaps.iter().flatten().count() > 0
+        });
+        (self
+            .coordinator
+            .held_swaps
+            .take()
+            .and_then(|mut it| it.pop()))
+        .expect("it has come")
+    }
+
+    pub fn land_swap(&mut self, swap: CoordinatorRequest) {
+        self.serve_coordinator(None, swap);
     }
 
     pub fn back_up_coordinator(&mut self) {
@@ -160,6 +181,15 @@ impl Cluster {
         asker: Option<(Run, u64)>,
         request: CoordinatorRequest,
     ) {
+        if let Some(held) = &mut self.coordinator.held_swaps
+            && matches!(&request, CoordinatorRequest::Swap { expected, new } if expected.copies != new.copies)
+        {
+            held.push(request);
+            if let Some((run, number)) = asker {
+                self.after(TIMEOUT, Event::Local(run, Local::Coordinator(number, None)));
+            }
+            return;
+        }
         let room = self.coordinator.room;
         let is_refused = room != Room::Plenty && matches!(request, CoordinatorRequest::Swap { .. });
         if is_refused {

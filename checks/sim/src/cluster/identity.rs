@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::FaultRates;
-use candor_replica::{CoordinatorRequest, DataFolderId, Input, InstanceId, Message, NodeId};
+use candor_replica::{
+    CoordinatorRequest, DataFolderId, Input, InstanceId, Member, Message, NodeId, WaitReason,
+};
 use candor_store::Epoch;
 use rand::RngExt;
 
@@ -255,6 +257,22 @@ impl Cluster {
             }
         }
         self.plan(20, 3_000, Step::Alternate { until });
+    }
+
+    /// Two new folders wait until a named one is mounted again. So if one of those was thrown away
+    /// before the record had named its successor, only forcing may be left.
+    pub(super) fn waits_for_discarded_folder(&self) -> bool {
+        let is_discarded = |(node, member): (&NodeId, &Member)| {
+            let spare = self.identities.spares.get(node).map(|it| &it.machine);
+            (spare.into_iter().chain([&self.nodes[*node]]))
+                .all(|it| it.device.folder != member.folder)
+        };
+        let waiting = self.copies().map(|node| self.status(node)?.waiting);
+        waiting
+            .iter()
+            .flatten()
+            .any(|it| it.reason == WaitReason::NewFolders)
+            && self.assignment().members.iter().any(is_discarded)
     }
 
     /// What an operator does: where two folders are not the recorded ones, mounts the others.

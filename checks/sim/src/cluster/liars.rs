@@ -412,12 +412,9 @@ impl Cluster {
         let is_whole = self
             .status(node)
             .is_some_and(|it| it.caught_up && it.pages_pending == 0);
-        // Two new folders make a database wait for an operator.
-        let member = self.assignment().members.get(&node);
-        let is_in_new_folder = member.is_some_and(|it| it.folder != self.nodes[node].device.folder);
         let process = self.nodes[node].process.as_ref().expect("it is awake");
         match &process.verification {
-            _ if !is_whole || is_in_new_folder => {}
+            _ if !is_whole => {}
             Verification::Running => {}
             Verification::Done(Some(report))
                 if suspect == Suspect::Verifying && self.is_clean(report) =>

@@ -1,6 +1,6 @@
 //! Ways through a restored coordinator that the searches found.
 
-use crate::{PROMPT, SECOND, assert_delivers_within, scenario};
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_nothing_is_answered, scenario};
 
 #[test]
 fn a_copy_that_promised_a_reused_epoch_to_another_rejoins() {
@@ -82,6 +82,36 @@ fn a_replaced_active_does_not_put_its_record_back_on_the_word_of_an_empty_copy()
         cluster.start(second);
         assert_eq!(cluster.deliver(old), None);
         cluster.start(first);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}
+
+#[test]
+fn a_swap_that_finishes_a_move_loses_no_mail_if_it_lands_in_a_restored_coordinator() {
+    use super::moves::{NEW, moving};
+    moving(|cluster, [old, staying, leaving]| {
+        cluster.judge_by_clients_alone();
+        cluster.begin_move(leaving, NEW);
+        let swap = cluster.hold_finishing_swap();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        cluster.back_up_coordinator();
+        assert!(cluster.run_until(8 * SECOND, |it| it.assignment().active != old));
+        cluster.cancel_move();
+        assert_delivers_within(cluster, staying, 8 * SECOND);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(staying);
+        cluster.kill(leaving);
+        cluster.restore_coordinator();
+        cluster.land_swap(swap);
+        assert!(cluster.assignment().copies.contains(&NEW));
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        cluster.run_for(8 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(staying);
+        cluster.start(leaving);
+        cluster.await_health();
         assert_delivers_within(cluster, old, 8 * SECOND);
     });
 }
