@@ -142,6 +142,8 @@ impl Cluster {
     fn restore_coordinator_as(&mut self, generation: u64) {
         self.totals.hit(Path::CoordinatorRestored);
         self.break_watches();
+        self.operator.has_restore_undone_forcing |=
+            (self.assignment().epoch).starts_timeline(self.backed_up_record().epoch);
         self.coordinator.state = self.coordinator.backup.clone();
         self.coordinator.state.assignment = self.assignment().clone().as_of(generation);
         self.story(format_args!("restored {:?}", self.assignment()));

@@ -23,6 +23,9 @@ pub(super) struct Operator {
     pub old_copies_set_aside: Vec<NodeId>,
     /// How many of those each node had when its disk was last replaced.
     gone: BTreeMap<NodeId, usize>,
+    last_order: Option<Loss>,
+    /// The coordinator has gone back to before a forcing.
+    pub has_restore_undone_forcing: bool,
 }
 
 impl Cluster {
@@ -44,6 +47,7 @@ impl Cluster {
         assert!(self.swarm.has_operator, "this cluster has no operator");
         self.story(format_args!("forced: {loss:?}"));
         self.totals.hit(Path::Forced);
+        self.operator.last_order = Some(loss.clone());
         self.logs.timelines.accept(loss.kept_epoch, loss.kept);
         for &node in &loss.answering {
             let order = loss.accept(self.nodes[node].clock.read(self.now).unix_seconds);
@@ -80,14 +84,23 @@ impl Cluster {
     /// Two waits last until the order is given again: a forcing that was cut off before its publishing,
     /// and one that the coordinator forgot.
     pub(super) fn repeat_unfinished_forcing(&mut self) {
+        let Some(last) = self.operator.last_order.clone() else {
+            return;
+        };
         let is_unfinished = |it: &Self| {
             let record = it.assignment();
-            record.forked || record.epoch.starts_timeline(record.published_epoch)
+            let was_cut_off = record.published_epoch == last.published_epoch
+                && record.epoch.starts_timeline(record.published_epoch);
+            match record.forked {
+                true => it.operator.has_restore_undone_forcing,
+                false => was_cut_off,
+            }
         };
-        if self.count(Path::Forced) > 0
-            && self.run_until(Duration::from_secs(1), is_unfinished)
+        if self.run_until(Duration::from_secs(1), is_unfinished)
             && !self.run_until(ORDER_AGAIN_AFTER, |it| !is_unfinished(it))
             && let Some(loss) = self.loss()
+            // It gives up nothing that the first order kept.
+            && (loss.kept_epoch, loss.kept) >= (last.kept_epoch, last.kept)
         {
             self.force(&loss);
         }

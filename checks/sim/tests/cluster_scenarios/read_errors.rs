@@ -146,3 +146,30 @@ fn a_holder_that_cannot_read_is_waited_for_though_the_other_shows_no_sign_of_bei
         start_all_and_await_an_active(cluster);
     });
 }
+
+#[test]
+fn after_a_crash_of_all_a_last_block_that_stays_unreadable_waits_until_its_copy_is_moved_away() {
+    for victim in 0..2 {
+        scenario(|cluster, nodes| {
+            let (victim, other) = (nodes[victim], nodes[2]);
+            cluster.set_repair(unscrubbed());
+            stop_clients(cluster);
+            cluster.run_for(25 * SECOND);
+            let at = log_end(cluster).0 % cluster.replica(victim).store().config().log_bytes;
+            NODES.into_iter().for_each(|node| cluster.kill(node));
+            fail_reads(cluster, victim, FileKind::Log, at..at + 1, u64::MAX);
+            NODES.into_iter().for_each(|node| cluster.start(node));
+            let waits_for_it = |it: &Cluster| {
+                let waiting = it.status(other).and_then(|it| it.waiting);
+                waiting.is_some_and(|it| it.reason == WaitReason::UnreadableLog)
+            };
+            assert!(cluster.run_until(60 * SECOND, waits_for_it));
+            assert!(!cluster.run_until(30 * SECOND, |it| it.active().is_some()));
+            cluster.wipe_disk(victim);
+            cluster.disk(victim).clear_script();
+            start_all_and_await_an_active(cluster);
+            cluster.await_health();
+            assert_delivers_within(cluster, victim, PROMPT);
+        });
+    }
+}
