@@ -58,3 +58,34 @@ fn an_active_whose_watch_is_unbroken_goes_on_with_an_emptied_copy() {
         assert_delivers_within(cluster, active, 4 * SECOND);
     });
 }
+
+/// The ring has not wrapped, so the log could be sent from its start.
+#[test]
+fn a_copy_that_is_only_partly_refilled_is_no_witness_either() {
+    scenario(|cluster, [old, holder, emptied]| {
+        cluster.set_load(false);
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        assert_delivers_within(cluster, holder, 4 * SECOND);
+        cluster.switch_over(holder);
+        cluster.run_for(SECOND);
+        cluster.wipe_disk(emptied);
+        cluster.start(emptied);
+        let start = candor_store::Position::START + 1;
+        let has_some = |it: &Cluster| {
+            it.status(emptied).is_some() && it.replica(emptied).store().durable() >= start
+        };
+        assert!(cluster.run_until(4 * SECOND, has_some));
+        cluster.kill(holder);
+        cluster.kill(emptied);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        cluster.start(emptied);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(holder);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}

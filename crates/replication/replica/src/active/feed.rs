@@ -174,7 +174,13 @@ impl Feed {
             && (owes_nothing || cx.since(self.progressed) < SILENT_AFTER)
     }
 
-    pub fn follow(&mut self, cx: &mut Context, session: Session, standing: &Standing) {
+    pub fn follow(
+        &mut self,
+        cx: &mut Context,
+        session: Session,
+        standing: &Standing,
+        needs_seed: bool,
+    ) {
         if self.session() == Some(session) {
             return;
         }
@@ -182,7 +188,7 @@ impl Feed {
         self.follower = (standing.instance, standing.folder);
         self.asked_at = Some(cx.now);
         let at = common_end(&cx.store.runs_from(Position::START), &standing.runs);
-        if at < cx.store.log_start() {
+        if needs_seed || at < cx.store.log_start() {
             return self.start_seed(cx, session);
         }
         cx.send(self.node, Message::Resume { session, at });

@@ -182,15 +182,18 @@ impl Active {
                     || standing.is_given_up_by(&runs, published);
                 let is_emptied = published == epoch
                     && standing.is_empty()
-                    && self.assignment.names_folder(from, standing.folder)
-                    && self.ackers.admitted.get(&from) != Some(&standing.instance);
+                    && self.assignment.names_folder(from, standing.folder);
+                let is_admitted = self.ackers.admitted.get(&from) == Some(&standing.instance);
+                // With only the log's start it would pass for a witness. A seed brings all epochs at once.
+                let needs_seed =
+                    is_emptied && cx.store.applied().position >= self.opened && cx.is_sound();
                 match may_cut {
                     true if diverged => {
                         feed.suspend(session);
                         self.note_divergence(cx, from, session, standing.timeline);
                     }
-                    true if is_emptied => feed.keep_empty(session, &standing),
-                    true => feed.follow(cx, session, &standing),
+                    true if is_emptied && !is_admitted => feed.keep_empty(session, &standing),
+                    true => feed.follow(cx, session, &standing, needs_seed),
                     false => feed.restart(),
                 }
             }
