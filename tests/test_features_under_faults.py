@@ -176,7 +176,9 @@ class Roll(Features, Steps, FaultCase):
         first, second, third = self.dice.sample(self.cluster.nodes, 3)
         for node, build in [(first, CANDOR), (second, CANDOR), (first, OLDER), (third, CANDOR), (first, CANDOR)]:
             self.roll(node, build, self.dice.choice(self.upsets()))
-        self.assertEqual((self.packed_subjects(), self.returned_pages()), (set(), set()))
+        if self.old_level < 4:
+            self.assertEqual(self.packed_subjects(), set())
+        self.assertEqual(self.returned_pages(), set())
         self.finish()
         for port, node in enumerate(self.cluster.nodes, claim_ports()):
             node.entry["pop3"], config = f"127.0.0.1:{port}", Path(node.entry["config"])

@@ -45,6 +45,7 @@ async fn read_all(input: &[u8]) -> Result<usize> {
     Ok(count)
 }
 
+const REFUSED: &str = "NO [NONEXISTENT] only a name";
 const OPENED: &str = "* 2 EXISTS\r\n* OK [UIDVALIDITY 7] {3}\r\n* OK [HIGHESTMODSEQ 9] x\r\n";
 const LISTED: &str = "\
     * 1 FETCH (UID 3 FLAGS (\\Seen \\Odd $Junk) INTERNALDATE \" 1-Feb-1999 10:00:00 -0800\" \
@@ -54,7 +55,10 @@ const READ: &str = "* 1 FETCH (BODY[] {4}\r\nab\r\n UID 3)\r\n* 2 FETCH (UID 4 B
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let dialogue = |answers: &[&str]| {
-        let tagged = (answers.iter().zip(1..)).map(|(it, tag)| format!("{it}c{tag} OK done\r\n"));
+        let tagged = (answers.iter().zip(1..)).map(|(&it, tag)| match it {
+            REFUSED => format!("c{tag} {it}\r\n"),
+            _ => format!("{it}c{tag} OK done\r\n"),
+        });
         let text = "* OK hello\r\n".to_owned() + &String::from_iter(tagged);
         assert_eq!(block_on(read_all(text.as_bytes())).unwrap(), 2);
         text.into_bytes()
@@ -74,7 +78,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     );
     vec![
         dialogue(&[
-            all, "+ \r\n", all, spaces, names, &next, subscribed, &next, LISTED, READ,
+            all, "+ \r\n", all, spaces, names, &next, REFUSED, subscribed, &next, LISTED, READ,
         ]),
         dialogue(&[
             "", "+ go\r\n", "", inbox, OPENED, "", &fewer, LISTED, OPENED, uids, READ,

@@ -1,7 +1,7 @@
 //! Three hosts in one process, with one database. The active has no link to the far node.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +44,9 @@ async fn listen() -> (TcpListener, String) {
 
 impl Rig {
     pub async fn start() -> Self {
+        static DECLARED: Once = Once::new();
+        let (version, level) = (String::new(), candor_mail::LEVEL);
+        DECLARED.call_once(|| candor_cluster::Build { version, level }.declare());
         let folder = TempDir::new().unwrap();
         let (listener, address) = listen().await;
         let file = folder.path().join("coordinator");
@@ -68,7 +71,7 @@ impl Rig {
             }
             let roster = Roster::default();
             let settings = HostSettings {
-                level: 0,
+                level,
                 restore: None,
                 return_space: false,
                 retire_disk_after: Duration::MAX,
