@@ -36,6 +36,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Several disks](several-disks.md) | One volume for each. A copy that changes disks is a replaced disk |
 | [Restoring a fleet](restoring-a-fleet.md) | A database's first node reads it once, and writes all three copies |
 | [Giving space back](returning-space.md) | A logged mark, which each disk stores as one block and a hole. Off, since punching stalls mail |
+| [Old files, and changing disks](one-inventory.md) | One inventory, one way to delete, and copies that take their files along |
 
 ## Replication
 
@@ -119,6 +120,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Aliases and renames](aliases-and-renames.md) | A record at the alias's address. A rename moves no mail |
 | [Default folders](default-folders.md) | They take no page until the first change |
 | [What Dovecot takes](what-dovecot-takes.md) | Taken where the meaning is plain |
+| [Commands that make several calls](commands-of-several-calls.md) | A check belongs in its change's transaction |
 
 ## Load and cost
 
@@ -147,6 +149,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Routes and roles](route-table.md) | One table serves, guards and describes them |
 | [The console](console.md) | A static page over the API |
 | [The package](package.md) | It never starts or restarts a node |
+| [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
 
 ## Checking
 
