@@ -18,6 +18,8 @@ use crate::schema::{StoredId, StoredMessage, records};
 /// In the units of a meter. A usual step then moves up to 16 pages, or looks at 128 messages.
 const MOVED_PAGE_WORK: usize = 224;
 const STORED_MESSAGE_WORK: usize = 32;
+/// A step that moves nothing looks at this many at least, since each step costs a commit and a pause.
+const MIN_MESSAGES_PASSED: usize = 32;
 /// Bounds the work of emptying a page.
 pub(crate) const MAX_PAGE_USERS: usize = 64;
 /// A tail in this many is moved whole, though that leaves gaps in other pages.
@@ -99,16 +101,17 @@ fn take_whole(
 }
 
 fn pack_new_tails(pages: &mut WriteMeter, tree: Tree, stream: &mut Stream) -> Result<Progress> {
-    let mut ids = Vec::new();
+    let (mut ids, mut passed) = (Vec::new(), 0);
     let progress = loop {
         let first = StoredId(increase(stream.packed_through, 1)?);
         let rest = keys::stored_range(first, StoredId(u64::MAX));
         let Some(key) = records::first_key(pages, tree, rest)? else {
             break Progress::Done;
         };
-        if pages.is_spent() {
+        if pages.is_spent() && (!ids.is_empty() || passed >= MIN_MESSAGES_PASSED) {
             break Progress::More;
         }
+        passed += 1;
         pages.charge(STORED_MESSAGE_WORK);
         let id = StoredId(u64::from_be_bytes(keys::parse_id(&key)?).max(first.0));
         stream.packed_through = id.0;
