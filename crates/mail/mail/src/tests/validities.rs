@@ -276,6 +276,24 @@ fn a_folder_keeps_its_validity_however_many_other_names_were_used() {
     );
 }
 
+/// Each history has forgotten the one before it. A transfer skips no UIDs, so its value must differ.
+#[test]
+fn a_transfer_does_not_get_the_fresh_validity_of_one_that_was_forgotten() {
+    let [forgotten, later] = [0, 1].map(|skips| {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.transfer("Work", KEPT);
+        lone.append_to("Work");
+        lone.must(ANN, delete_folder("Work"));
+        lone.must(ANN, create_folder("Work"));
+        lone.skips = skips;
+        lone.transfer("Work", KEPT);
+        lone.validity("Work")
+    });
+    assert_ne!(forgotten, KEPT);
+    assert!(later.0 > forgotten.0, "the UIDVALIDITY came again");
+}
+
+// Known issue, expected to fail: where the archive takes no writes, only the clock tells them apart.
 #[test]
 #[should_panic(expected = "both show one UIDVALIDITY")]
 fn two_restores_in_one_second_show_different_validities() {

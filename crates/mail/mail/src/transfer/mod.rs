@@ -183,6 +183,7 @@ impl Transfer<'_, '_> {
         })?;
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
+            self.mailbox.skip_folder_ids(pages)?;
             let last = &mut self.mailbox.header.last_folder;
             *last = folders::id_after(*last)?;
             (validity, is_kept) = (UidValidity(last.0), false);
