@@ -4,6 +4,7 @@ import time
 
 from harness.archive import ArchiveCase
 from harness.cluster import address
+from harness.system import in_parallel
 
 LIFT_STEP_SECONDS = 8
 
@@ -20,3 +21,14 @@ class RestoringAgain(ArchiveCase):
         original, first, second = (it.living().imap(user).status("INBOX")["UIDVALIDITY"] for it in clusters)
         self.assertLess(original, first)
         self.assertLess(first, second)
+
+    def test_restores_that_run_at_once_show_different_uid_validities(self) -> None:
+        user = address(0)
+        self.start(databases=1, users=1).wait_healthy()
+        self.deliver([user])
+        self.flush()
+        self.cluster.stop()
+        # Of three, two share a step of the clock even if one ends meanwhile.
+        clusters = in_parallel(self.restore, ["first", "second", "third"])
+        shown = [it.living().imap(user).status("INBOX")["UIDVALIDITY"] for it in clusters]
+        self.assertEqual(len(set(shown)), 3, shown)

@@ -15,4 +15,4 @@ played no part.
 
 **Again,** for two restores in quick succession. A timeline's [lift](../stamped-uid-validity.md) rises only every 8 seconds, and before that its epoch rose every second. Three restores
 within a second or two each gave one UIDVALIDITY and UID to another message. A restore only reads the archive, so it cannot leave word for the next. Now it ends only
-once the clock is in the next step, which takes 4 seconds on average (`test_restoring_again`). Restores that run at the same time can still agree.
+once the clock is in the next step, which takes 4 seconds on average (`test_restoring_again`). Restores that run at the same time [were told apart later](restores-at-once-shared-a-uidvalidity.md).

@@ -10,7 +10,7 @@ use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
 use candor_host::await_next_lift_step;
-use candor_mail::Address;
+use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
 use candor_process::say;
 use candor_replica::NodeId;
@@ -117,6 +117,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     layout.validate()?;
     layout.bind_id();
     identity.keys.cluster_id = layout.cluster_id;
+    history.reserve_timelines_for(layout.cluster_id, LIFT_STEP_SECONDS);
     for &node in &layout.nodes {
         // So that the folder refuses another node's config, or one that was not edited.
         DataFolder::claim(

@@ -1,6 +1,7 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
 mod anchors;
+mod creating;
 mod leftovers;
 mod s3;
 mod slow_links;

@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::completeness::TailEnds;
 use crate::error::damage;
 use crate::format::Refusal;
-use crate::read::{Caches, RestoreBounds, Served, When};
+use crate::read::{Caches, Reserver, RestoreBounds, Served, When};
 use crate::{
     ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
 };
@@ -34,6 +34,7 @@ pub(crate) struct Shared {
     key: Key,
     pub caches: Caches,
     pub bounds: Mutex<RestoreBounds>,
+    pub reserver: OnceLock<Reserver>,
     pub page_sets: Semaphore,
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
@@ -68,6 +69,7 @@ impl History {
             key,
             caches: Caches::default(),
             bounds: Mutex::default(),
+            reserver: OnceLock::new(),
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),

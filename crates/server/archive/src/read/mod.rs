@@ -7,6 +7,7 @@ mod choice;
 mod find;
 mod landmarks;
 mod point;
+mod reservations;
 mod restore;
 mod snapshot;
 mod tails;
@@ -17,6 +18,7 @@ pub use bounds::RestoreBounds;
 pub(crate) use caches::Caches;
 pub(crate) use choice::{Served, When};
 pub use find::OwnLog;
+pub(crate) use reservations::Reserver;
 pub use restore::Restored;
 #[cfg(test)]
 pub(crate) use restore::new_timeline;

@@ -41,6 +41,8 @@ pub struct Restored {
     pub cut_short_by: Option<Obstacle>,
     /// Some of the damaged packs, whether or not their pages were found elsewhere.
     pub damaged: Vec<Damaged>,
+    /// Why its timeline could not be reserved in the archive.
+    pub not_reserved: Option<String>,
 }
 
 impl Restored {
@@ -61,6 +63,9 @@ impl Restored {
                 .iter()
                 .map(|it| format!("{it}, and was not used")),
         );
+        lines.extend(self.not_reserved.iter().map(|cause| {
+            format!("another restore that runs now could show the same UIDVALIDITYs, since they could not be reserved: {cause}")
+        }));
         if let Some(cause) = &self.cut_short_by {
             lines.push(format!("GIVEN UP: all that was saved later, since {cause}"));
         }
@@ -134,6 +139,7 @@ impl History {
     /// had accounts.
     pub async fn leave_empty(&self, config: Config, disks: &[&dyn Disk]) -> Result<()> {
         let epoch = new_timeline(UnixMs::now(), self.timeline_floor(config.database).await?);
+        let (epoch, _) = self.reserve_timeline(epoch).await;
         let image = MapDraft::default().branch(LogPoint::GENESIS, epoch, config.identity, &[]);
         let image = image.expect("an empty map is the first log's");
         for &disk in disks {
@@ -180,6 +186,7 @@ impl Copies<'_> {
 
         let last = timeline.history.timeline_floor(database).await?;
         let epoch = new_timeline(UnixMs::now(), last.max(reached.point.last.epoch));
+        let (epoch, not_reserved) = timeline.history.reserve_timeline(epoch).await;
         let lost_pages = Vec::from_iter(self.lost);
         let image = (self.map).branch(reached.point, epoch, self.config.identity, &lost_pages);
         let inconsistent = Flaw::Inconsistent.of(&timeline.set_object(point.set));
@@ -196,6 +203,7 @@ impl Copies<'_> {
             lost_pages,
             cut_short_by: reached.obstacle,
             damaged: self.damaged,
+            not_reserved,
         })
     }
 

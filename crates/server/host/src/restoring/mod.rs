@@ -226,6 +226,7 @@ impl Restoring {
             chosen.inspect(|it| it.set_bounds(source.bounds.clone()))
         });
         let history = self.runtime.block_on(history)?;
+        history.reserve_timelines_for(host.layout().cluster_id, LIFT_STEP_SECONDS);
         let attempt = crate::random();
         let begin = |&node| RemoteDisk::begin(host, node, id, attempt);
         let copies = nodes.iter().map(begin).collect::<io::Result<Vec<_>>>()?;
@@ -255,7 +256,7 @@ impl Restoring {
     }
 }
 
-/// The next restore knows nothing of this one, so only the clock can give it higher UIDVALIDITYs.
+/// The next restore takes its UIDVALIDITYs from the clock, and they must be higher.
 pub async fn await_next_lift_step() {
     let step_ms = u64::from(LIFT_STEP_SECONDS) * 1000;
     sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
