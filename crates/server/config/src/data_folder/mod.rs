@@ -323,9 +323,11 @@ fn read_owner(path: &Path) -> io::Result<Option<String>> {
     }
 }
 
+/// It does not look into the disks that are mounted there, since one of them may hang.
 fn has_copies(path: &Path) -> bool {
-    let mut entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    entries.any(|it| matches!(it.path().join("log").try_exists(), Ok(true)))
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let mut copies = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"db"));
+    copies.any(|it| matches!(it.path().join("log").try_exists(), Ok(true)))
 }
 
 /// This is stored and compared, so its wording is part of the format.
