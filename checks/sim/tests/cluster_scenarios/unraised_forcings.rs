@@ -108,14 +108,19 @@ fn upgrade_after_two_forcings(
         let reasons = MACHINES.map(reason);
         assert!(reasons.contains(&Some(expected)), "{reasons:?}");
     }
+    let kept_epoch = cluster.loss().map(|it| it.kept_epoch);
     match expected {
         WaitReason::MayBeLeftOut => cluster.vouch_for_silent_nodes(),
         _ => cluster.force(&cluster.loss().expect("it waits")),
     }
     cluster.run_for(30 * SECOND);
     let active = cluster.active().expect("it waits");
-    if seconds_apart > 0 && expected == WaitReason::MayBeLeftOut {
-        assert_eq!(timeline_of(&cluster, active), later);
+    if expected == WaitReason::TwoTimelines {
+        // The new forcing goes on from the later one, and the earlier one's copy is set aside.
+        assert!(timeline_of(&cluster, active) > later);
+        assert!(kept_epoch.is_some_and(|it| it >= later && !it.starts_timeline(later)));
+        assert!(!cluster.copies().contains(&NEW));
+        assert!(cluster.set_aside(NODES[0]).count() > 0);
     } else {
         assert_ne!(timeline_of(&cluster, active), later);
         assert!(cluster.copies().contains(&NEW));
@@ -131,7 +136,8 @@ fn upgrade_after_two_forcings(
 #[test]
 fn two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator() {
     let restore = Cluster::restore_coordinator_visibly;
-    for seconds_apart in [24 * 3600, -1000, -24 * 3600] {
+    upgrade_after_two_forcings(24 * 3600, restore, &[], WaitReason::TwoTimelines);
+    for seconds_apart in [-1000, -24 * 3600] {
         upgrade_after_two_forcings(seconds_apart, restore, &[], WaitReason::MayBeLeftOut);
     }
 }
@@ -140,7 +146,7 @@ fn two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator() 
 fn they_wait_too_if_the_coordinator_went_back_unseen() {
     let ([named, one, other], restore) = (NODES, Cluster::restore_coordinator);
     let earlier = [named, NEW, OTHER_NEW];
-    upgrade_after_two_forcings(24 * 3600, restore, &earlier, WaitReason::MayBeLeftOut);
+    upgrade_after_two_forcings(24 * 3600, restore, &earlier, WaitReason::TwoTimelines);
     for seconds_apart in [24 * 3600, -1000] {
         upgrade_after_two_forcings(
             seconds_apart,
