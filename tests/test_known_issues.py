@@ -42,7 +42,8 @@ class RemovedNode(Fleet, Moves, ClusterCase):
         for node in others:
             node.kill()
         self.etcd.kill()
-        (self.removed.data / "members").unlink(missing_ok=True)
+        for name in ("members", "members-b"):
+            (self.removed.data / name).unlink(missing_ok=True)
         # A read of this never ends, which holds open the moment before the node has its list.
         members.unlink()
         os.mkfifo(members)

@@ -189,7 +189,7 @@ impl Overseer {
         let mut changes = self.0.membership.subscribe();
         let mut saved = loop {
             let path = folder.clone();
-            if let Ok(Ok(saved)) = spawn_blocking(move || DataFolder::read_members(&path)).await {
+            if let Ok(Ok(saved)) = spawn_blocking(move || DataFolder::mend_members(&path)).await {
                 break saved;
             }
             // Mail goes on, with the removals that others tell of. But this node cannot say which

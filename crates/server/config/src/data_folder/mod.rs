@@ -173,8 +173,6 @@ impl DataFolder {
         if !is_new {
             Self::scrub_owner(path, node, layout, owner.folder);
         }
-        // After a failure, the next save writes both.
-        _ = mend_twins(path, MEMBERS_FILE);
         let claimed = Self {
             path: folder,
             id: owner.folder,
@@ -265,6 +263,13 @@ impl DataFolder {
         let mut members: Membership = found.next().unwrap_or_default();
         found.for_each(|it| _ = members.merge(&it));
         Ok(members)
+    }
+
+    /// Like [`Self::read_members`], but first writes a lost or torn one of the two files again.
+    pub fn mend_members(path: &Path) -> io::Result<Membership> {
+        // After a failure, the next save writes both.
+        _ = mend_twins(path, MEMBERS_FILE);
+        Self::read_members(path)
     }
 
     /// Adds to what is saved, and so fails while that cannot be read.
