@@ -1,7 +1,7 @@
 //! What `candor user export` and `candor user salvage` do with each part of an account, beside its folders.
 
 use candor_admin_api::status::ClusterStatus;
-use candor_mail::{AccountPart, Fate, Gap, HiddenMessage, Namespace, Redirect, Uses};
+use candor_mail::{AccountPart, Fate, Gap, HiddenMessage, Namespace, Redirect, Uses, can_expire};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
@@ -85,6 +85,12 @@ impl<S: MailService> Parts<S> {
                         Fate::Elsewhere,
                         format!("Dovecot's config must give {name:?} the special use {uses}"),
                     );
+                }
+                let unused = folders.iter().filter(|it| it.uses == Uses::NONE);
+                for folder in unused.filter(|it| can_expire(Uses::usual_for(&it.name))) {
+                    let what = format!("{:?} has no special use, despite its name", folder.name);
+                    let advice = ". After a migration into Candor its mail may expire, unless `candor user special-use` gives it `none`";
+                    note(Fate::Elsewhere, what + advice);
                 }
             }
             AccountPart::Outbox => {

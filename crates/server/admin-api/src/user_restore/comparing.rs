@@ -19,7 +19,11 @@ const SAVE_DATES_LEVEL: u64 = 4;
 pub(super) async fn inventories(
     then: &mut Reader<'_>,
     now: &mut Reader<'_>,
+    is_other_account: bool,
 ) -> Result<(Inventory, Inventory), ApiError> {
+    if is_other_account {
+        return unrelated_inventories(then, now).await;
+    }
     let (mut shared, reused) = shared_places(then, now).await?;
     let mut old = then.inventory(shared.clone()).await?;
     let mut doubted = BTreeSet::from_iter(old.messages.values().map(outline));
@@ -42,6 +46,20 @@ pub(super) async fn inventories(
     }
     let mut present = now.inventory(shared).await?;
     (old.reused, present.reused) = (reused.clone(), reused);
+    Ok((old, present))
+}
+
+/// Folder ids repeat across databases, so equal places in two accounts say nothing of their messages.
+async fn unrelated_inventories(
+    then: &mut Reader<'_>,
+    now: &mut Reader<'_>,
+) -> Result<(Inventory, Inventory), ApiError> {
+    let mut old = then.inventory(Places::new()).await?;
+    let mut present = now.inventory(Places::new()).await?;
+    for (folder, uid) in old.messages.keys() {
+        old.reused.entry(*folder).or_default().insert(uid.0);
+    }
+    present.reused.clone_from(&old.reused);
     Ok((old, present))
 }
 

@@ -81,27 +81,72 @@ pub(super) fn uses_of(
 }
 
 /// Gives its old uses to each folder that would expire now and did not then, such as a default folder of its name.
-pub(super) fn changes_that_spare_mail(old: &Inventory, now: &[ListedName]) -> Vec<Change> {
-    let expiring = BTreeSet::from_iter(
-        now.iter()
-            .filter(|it| can_expire(it.uses))
-            .map(|it| &it.name),
-    );
-    let spared = (old.names.iter())
-        .filter(|it| it.is_folder && !can_expire(it.uses) && expiring.contains(&it.name));
-    Vec::from_iter(spared.map(|it| Change::SetUses {
-        name: it.name.clone(),
-        uses: it.uses,
-    }))
+/// Returns what could not be restored, in words.
+pub(super) async fn spare_from_expiry(
+    service: &Fenced,
+    user: &Address,
+    old: &Inventory,
+    now: &[ListedName],
+) -> Result<Vec<String>, Refusal> {
+    let now = BTreeMap::from_iter(now.iter().map(|it| (&it.name, it)));
+    let mut left_out = Vec::new();
+    for was in (old.names.iter()).filter(|it| it.is_folder && !can_expire(it.uses)) {
+        if let Some(is) = now.get(&was.name)
+            && (can_expire(is.uses) || (may_be_exempt(was) && may_be_exempt(is)))
+        {
+            left_out.extend(set_uses(service, user, &was.name, was.uses).await?);
+        }
+    }
+    Ok(left_out)
 }
 
-/// Returns false if there is one of that name.
+/// The present names of the folders whose mail can expire, and could not in the old account.
+pub(super) fn newly_expiring(
+    old: &Inventory,
+    present: &Inventory,
+    homes: &BTreeMap<u32, u32>,
+) -> Vec<String> {
+    let expiring = |side: &Inventory| {
+        let listed = side.names.iter().filter(|it| can_expire(it.uses));
+        let names = BTreeSet::from_iter(listed.map(|it| &it.name));
+        let folders = side.folders.iter().filter(|it| names.contains(&it.name));
+        BTreeMap::from_iter(folders.map(|it| (it.id.0, it.name.clone())))
+    };
+    let (then, mut now) = (expiring(old), expiring(present));
+    let spared = homes.iter().filter(|(id, _)| !then.contains_key(id));
+    spared.filter_map(|(_, home)| now.remove(home)).collect()
+}
+
+/// A listing does not tell whether it was exempted, or only yields its usual use to another folder.
+/// It is restored as exempt, which destroys nothing.
+fn may_be_exempt(listed: &ListedName) -> bool {
+    listed.is_folder && listed.uses == Uses::NONE && can_expire(Uses::usual_for(&listed.name))
+}
+
+/// Until an upgrade is finished, a usual use cannot be taken away. Then it returns that omission, in words.
+async fn set_uses(
+    service: &Fenced,
+    user: &Address,
+    folder: &str,
+    uses: Uses,
+) -> Result<Option<String>, Refusal> {
+    let name = folder.to_owned();
+    match service.change(user, Change::SetUses { name, uses }).await {
+        Err(Refusal::Invalid(why)) if uses == Uses::NONE => Ok(Some(format!(
+            "that folder {folder:?} has no special use: {why}"
+        ))),
+        other => other.map(|_| None),
+    }
+}
+
+/// Returns false if there is one of that name. What it cannot restore is added to `left_out`.
 pub(super) async fn create_folder(
     service: &Fenced,
     user: &Address,
     folder: &Folder,
     uses: Uses,
     old: &Inventory,
+    left_out: &mut Vec<String>,
 ) -> Result<bool, ApiError> {
     let name = || folder.name.clone();
     let listed = old.names.iter().find(|it| it.name == folder.name);
@@ -119,9 +164,10 @@ pub(super) async fn create_folder(
         && usual != Uses::NONE
         && !old.names.iter().any(|it| it.uses.has(usual))
     {
-        service
-            .change(user, Change::SetUses { name: name(), uses })
-            .await?;
+        left_out.extend(set_uses(service, user, &folder.name, uses).await?);
+    } else if is_new && listed.is_some_and(may_be_exempt) {
+        // A cluster that refuses this has never had exemptions, so nothing is left out.
+        set_uses(service, user, &folder.name, uses).await?;
     }
     if is_new && listed.is_some_and(|it| it.is_subscribed) {
         service

@@ -33,7 +33,7 @@ use super::{Admin, ApiError, Shared};
 use comparing::{find_gone, inventories};
 use fenced::Fenced;
 use folders::{
-    changes_that_spare_mail, create_folder, find_again, homes, those_with_mail_first, uses_of,
+    create_folder, find_again, homes, spare_from_expiry, those_with_mail_first, uses_of,
 };
 use reader::{Inventory, Message, Reader};
 
@@ -135,7 +135,8 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
     let (service, revival) =
         revival::prepare(&admin, &order, (&mut then, &source), &mut done).await?;
     service.begin(user).await?;
-    let (old, present) = inventories(&mut then, &mut now).await?;
+    let is_other_account = revival == Revival::Taken;
+    let (old, present) = inventories(&mut then, &mut now, is_other_account).await?;
 
     let is_made_anew = revival != Revival::NeverDeleted;
     let is_same_timeline = timeline == service.timeline();
@@ -154,7 +155,9 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
             Some(renamed) => &renamed.name,
             None => {
                 let uses = uses_of(folder, &old, &present, is_made_anew);
-                match create_folder(&service, user, folder, uses, &old).await {
+                match create_folder(&service, user, folder, uses, &old, &mut done.not_restored)
+                    .await
+                {
                     // It must not keep other folders' mail from coming back.
                     Err(ApiError::Refused(why)) if messages.is_empty() && !why.is_temporary() => {
                         (done.not_restored)
@@ -200,9 +203,8 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                 }
             }
             AccountPart::SpecialUses if is_made_anew => {
-                for change in changes_that_spare_mail(&old, &now.folders().await?.0) {
-                    service.change(user, change).await?;
-                }
+                let names = now.folders().await?.0;
+                (done.not_restored).extend(spare_from_expiry(&service, user, &old, &names).await?);
             }
             AccountPart::Outbox if has_broken_off => {
                 for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {

@@ -50,7 +50,7 @@ pub(crate) struct Inventory {
     pub messages: Messages,
     /// Left out of `messages`, since the other side has the same there.
     pub shared: Places,
-    /// A forcing has given these out twice, so their messages may only look the same.
+    /// A forcing or another account has given these out again, so their messages may only look the same.
     pub reused: Places,
 }
 

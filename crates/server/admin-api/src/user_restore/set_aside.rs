@@ -22,7 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use super::comparing::{find_gone, inventories};
 use super::fenced::Fenced;
-use super::folders::{create_folder, find_again, homes, those_with_mail_first, uses_of};
+use super::folders::{
+    create_folder, find_again, homes, newly_expiring, those_with_mail_first, uses_of,
+};
 use super::reader::{Message, Reader, unexpected};
 use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
 use crate::error::parse_body;
@@ -235,7 +237,7 @@ async fn put_back_account(
     if !order.dry_run {
         service.begin(user).await?;
     }
-    let (old, present) = inventories(&mut then, &mut now).await?;
+    let (old, present) = inventories(&mut then, &mut now, is_made_anew).await?;
     // The two histories may have given one id to different folders.
     let as_it_is_now = |it| find_again(it, &old, &present, false).filter(|_| !is_made_anew);
     let homes = homes(&old, &present, as_it_is_now);
@@ -251,7 +253,7 @@ async fn put_back_account(
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
         if !messages.is_empty() && !order.dry_run && as_it_is_now(folder).is_none() {
             let uses = uses_of(folder, &old, &present, is_made_anew);
-            create_folder(&service, user, folder, uses, &old).await?;
+            create_folder(&service, user, folder, uses, &old, &mut report.differences).await?;
         }
         let place = (user, as_it_is_now(folder).unwrap_or(folder).name.as_str());
         for message in messages {
@@ -266,13 +268,19 @@ async fn put_back_account(
             // The operator has chosen the settings of an account that was added since.
             AccountPart::Settings if is_made_anew => {}
             AccountPart::Settings => {
-                report.differences =
-                    settings::differences(admin, (&mut then, &mut now), user).await?;
+                let found = settings::differences(admin, (&mut then, &mut now), user).await?;
+                report.differences.extend(found);
             }
             // It is compared with the settings.
             AccountPart::Namespace => {}
             // A folder that was made has got its use and its subscription. The others keep today's.
-            AccountPart::Folders | AccountPart::SpecialUses | AccountPart::Subscriptions => {}
+            AccountPart::Folders | AccountPart::Subscriptions => {}
+            AccountPart::SpecialUses => {
+                let expiring = newly_expiring(&old, &present, &homes);
+                report.differences.extend(expiring.iter().map(|name| {
+                    format!("the mail in {name:?} does not expire; see `candor user special-use`")
+                }));
+            }
             AccountPart::Outbox => {
                 for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
                     let saving = put_back(&service, &budget, (user, INBOX), &mut then, &message);

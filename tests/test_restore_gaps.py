@@ -1,0 +1,106 @@
+"""Copies of accounts heed exemptions from expiry, and take no other account's message for a lost one."""
+
+import contextlib
+
+from harness import mail
+from harness.archive import ArchiveCase, moment
+from harness.cluster import CANDOR, PASSWORD, address
+from harness.moving import names
+from harness.sieve import ManageSieve
+from test_put_back import SetAsideCase
+from test_upgrades import Steps
+
+USER = address(0)
+
+
+class Orders:
+    def order(self, *words, code=0):
+        done = self.cluster.command(*words)
+        self.assertEqual(done.returncode, code, done)
+        return done.stdout + done.stderr
+
+    def session(self, user=USER):
+        return contextlib.closing(self.cluster.living().imap(user))
+
+    def create(self, *folders):
+        with self.session() as session:
+            for folder in folders:
+                session.ok(f"CREATE {folder}")
+
+    def add_again(self):
+        self.order("user delete", USER)
+        self.cluster.living().admin("POST", "/v1/users", {"address": USER, "password": PASSWORD})
+
+
+class Restores(Orders, ArchiveCase):
+    def test_a_message_of_the_same_place_date_and_size_in_another_account_is_not_the_lost_one(self):
+        self.start(databases=2, users=8)
+        self.flush()
+        deleted, renamed = self.cluster.one_user_per_database().values()
+        messages = {renamed: b"Subject: kept\r\n\r\n", deleted: b"Subject: lost\r\n\r\n"}
+        for user, message in messages.items():
+            with self.session(user) as session:
+                session.ok('APPEND INBOX "05-Mar-2021 10:00:00 +0000"', message)
+        then = moment()
+        self.order("user delete", deleted)
+        self.order("user rename", renamed, deleted)
+        for _ in range(2):
+            self.order("user restore", deleted, "--at", then, "--same-owner")
+            with self.session(deleted) as session:
+                self.assertEqual(list(session.bodies().values()), list(messages.values()))
+
+    def test_an_exemption_is_restored_though_another_folder_had_the_use(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        self.create("Junk", "Spam", '"Deleted Items"', "Trash")
+        for folder in ("Spam", "Trash"):
+            self.order("user special-use", USER, folder, "none")
+        then = moment()
+        self.add_again()
+        self.create('"Deleted Items"', "Trash")
+        self.order("user restore", USER, "--at", then, "--same-owner")
+        with self.session() as session:
+            session.ok("DELETE Junk")
+            session.ok('DELETE "Deleted Items"')
+            uses = {name: attributes & {"\\Junk", "\\Trash"} for name, _, attributes in names(session, "LIST")}
+        self.assertEqual(uses, {"INBOX": set(), "Spam": set(), "Trash": set()})
+
+
+class BeforeTheFinish(Orders, Steps, ArchiveCase):
+    uses_etcd = True
+
+    def test_a_use_that_cannot_be_taken_away_is_named_and_the_restore_goes_on(self):
+        self.start_older(databases=1, users=1)
+        self.flush()
+        self.replace(self.cluster.nodes, CANDOR)
+        self.create("Junk", "Spam")
+        ManageSieve(self.cluster.living(), USER).install("keep;")
+        then = moment()
+        self.add_again()
+        self.create("Spam", "Junk")
+        said = self.order("user restore", USER, "--at", then, "--same-owner", code=3)
+        self.assertIn('"Spam" has no special use', said)
+        self.assertIn('"main"', ManageSieve(self.cluster.living(), USER).ok("LISTSCRIPTS"))
+
+
+class OtherCopies(Orders, SetAsideCase):
+    def test_an_export_and_a_salvage_name_an_exempt_folder(self):
+        self.start(databases=1, users=1)
+        self.create("Spam")
+        self.order("user special-use", USER, "Spam", "none")
+        for verb in ("export", "salvage"):
+            self.assertIn('"Spam" has no special use', self.order(f"user {verb}", USER, self.folder / verb))
+
+    def test_a_put_back_names_an_exemption_that_the_forcing_undid(self):
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.create("Spam", "Trash")
+
+        def exempt():
+            self.order("user special-use", USER, "Spam", "none")
+            with self.session() as session:
+                session.ok("APPEND Spam", mail.message("wanted"))
+
+        self.lose_and_force(exempt)
+        said = self.order("database put-back", 0, code=1)
+        self.assertIn('the mail in "Spam" does not expire', said)
+        self.assertNotIn("Trash", said)
