@@ -156,6 +156,19 @@ async fn wrong_passwords_that_take_turns_cost_one_hash_and_one_failure_each() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_right_password_that_a_full_pool_put_off_is_not_throttled() {
+    let rig = Rig::new(Logins::default(), WEAK).await;
+    rig.pool.submit(crate::Rank::FIRST, || {});
+    for _ in 0..20 {
+        let outcome = rig.visitor().check(&ann(), b"test").await;
+        assert_eq!(outcome, Err(Denial::Unavailable));
+    }
+    assert!(rig.pool.do_next());
+    let (outcome, _) = rig.check(&mut rig.visitor(), &ann(), "test").await;
+    assert_eq!(outcome, Ok(rig.stored().await.1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_old_password_that_a_full_pool_puts_off_counts_once() {
     let rig = Rig::new(Logins::default(), &new_hash(b"test").unwrap()).await;
     let (first, _) = rig.check(&mut rig.visitor(), &ann(), "test").await;
