@@ -66,6 +66,16 @@ class FirstLogins(NamesCase):
         self.succeed("user resume", KIM)
         self.assertEqual(login(self.node, MARRIED, "kims"), "OK")
 
+    def test_a_token_makes_no_account_for_another_address_of_a_suspended_users_entry(self):
+        key = Key(self.folder, "1", "ES256")
+        self.add_entry("kims", KIM, MARRIED)
+        self.use_ldap([self.node], oauth=Issuer(self, [key]).table)
+        self.succeed("user add", KIM, "--external")
+        self.succeed("user suspend", KIM)
+        answers = [by_token(self.node, "XOAUTH2", it, key.token(it)) for it in (MARRIED, SALES)]
+        self.assertEqual(answers, [SUSPENDED, "OK"])
+        self.assertNotIn(MARRIED, self.succeed("user list"))
+
     def test_an_entry_with_thousands_of_addresses_logs_in(self):
         self.add_entry("kims", KIM, *(f"one-of-many-addresses-{it}@example.test" for it in range(2000)))
         self.use_ldap([self.node])

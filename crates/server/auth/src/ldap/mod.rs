@@ -204,11 +204,14 @@ impl Directory {
         self.ask_any(address, None, &mut Vec::new()).await
     }
 
-    /// All addresses of the entry that has this one. `None` if there is none, or no server says.
+    /// All addresses of the entry that has this one. Empty if there is no entry, and `None` if no server says.
     pub async fn addresses_of_entry(&self, address: &str) -> Option<Vec<String>> {
         let mut values = Vec::new();
-        let outcome = self.ask_any(address, None, &mut values).await;
-        (outcome == Outcome::Right).then(|| spelling::addresses_in(&values, address))
+        match self.ask_any(address, None, &mut values).await {
+            Outcome::Right => Some(spelling::addresses_in(&values, address)),
+            Outcome::Wrong => Some(Vec::new()),
+            Outcome::Undecided { .. } => None,
+        }
     }
 
     async fn ask_any(

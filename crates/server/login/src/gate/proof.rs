@@ -125,13 +125,16 @@ impl<Service: MailService> Gate<Service> {
         }
         let found = self.find(&account).await?;
         *known = found.as_ref().map(|it| it.first_address.clone());
-        match found {
-            None if !self.authorities.creates_accounts => Err(refuse("its user has no account")),
-            found => Ok(Entry {
-                expiry: Some(expiry),
-                ..self.let_in(client, account, found).await?
-            }),
+        if found.is_none() {
+            if !self.authorities.creates_accounts {
+                return Err(refuse("its user has no account"));
+            }
+            Box::pin(self.require_unsuspended_entry(client, &account)).await?;
         }
+        Ok(Entry {
+            expiry: Some(expiry),
+            ..self.let_in(client, account, found).await?
+        })
     }
 
     async fn find(&self, name: &Address) -> Result<Option<NamedAccount>, Denial> {
