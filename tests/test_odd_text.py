@@ -2,6 +2,7 @@
 
 import base64
 import quopri
+import unittest
 
 from harness.case import ClusterCase
 from harness.cluster import address
@@ -43,6 +44,20 @@ class OddText(ClusterCase):
                 with self.subTest(f"{uid} {key} {text}"):
                     [found] = self.session.ok(f"UID SEARCH CHARSET UTF-8 {key}", text.encode()).parsed("SEARCH")
                     self.assertEqual(uid in found, (key, text) in present)
+
+    def assert_found_as_written(self, addresses):
+        uid = self.session.ok("APPEND INBOX", b"To: %s\r\n\r\n" % addresses).code("APPENDUID")[1]
+        [found] = self.session.ok("UID SEARCH TO", addresses).parsed("SEARCH")
+        self.assertIn(uid, found, addresses)
+
+    def test_a_list_of_addresses_is_found_in_each_style_that_mail_apps_have(self):
+        for named in (b"Eva <e@x.test>", b'"Eva" <e@x.test>', b'"Lind, Bo" <b@x.test>, Eva <e@x.test>'):
+            for nameless in (b"c@x.test", b"<c@x.test>"):
+                self.assert_found_as_written(named + b", " + nameless)
+
+    @unittest.expectedFailure
+    def test_a_list_of_addresses_that_keeps_to_no_style_is_found(self):
+        self.assert_found_as_written(b"<a@x.test>, b@x.test")
 
     def test_a_preview_has_no_markup(self):
         html = b"MIME-Version: 1.0\r\nContent-Type: text/html\r\n\r\n<title/><img alt='a > b' src=x>Good morning"

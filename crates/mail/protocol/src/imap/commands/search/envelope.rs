@@ -46,8 +46,19 @@ fn spellings_of_subject(value: &[u8]) -> String {
     [squeeze(&subject), subject].join("\n")
 }
 
+/// The envelope does not tell how a list was written, so it is spelled in each style that mail apps have:
+/// with quotes around no name, every name or those that need them, and with or without brackets
+/// around an address that has no name.
 fn spellings_of_list(list: &[Address]) -> Option<String> {
-    let (mut bare, mut quoted) = (String::new(), String::new());
+    const STYLES: [(Quotes, bool); 6] = [
+        (Quotes::Never, true),
+        (Quotes::Always, false),
+        (Quotes::Never, false),
+        (Quotes::Always, true),
+        (Quotes::IfNeeded, false),
+        (Quotes::IfNeeded, true),
+    ];
+    let mut lines = STYLES.map(|_| String::new());
     let mut gap = "";
     for address in list {
         // Many mail apps fold a line by putting a tab for a space.
@@ -56,27 +67,49 @@ fn spellings_of_list(list: &[Address]) -> Option<String> {
             address_spec(address),
         );
         let is_group = address.host.is_none();
-        let ways = match is_group {
-            true if address.mailbox.is_none() => [";", ";"].map(String::from),
-            true => [(); 2].map(|()| format!("{gap}{spec}:")),
-            false if name.is_empty() => [format!("{gap}<{spec}>"), format!("{gap}{spec}")],
-            false => [
-                format!("{gap}{name} <{spec}>"),
-                format!("{gap}\"{name}\" <{spec}>"),
-            ],
-        };
-        bare += &ways[0];
-        quoted += &ways[1];
+        for (line, (quotes, has_brackets)) in lines.iter_mut().zip(STYLES) {
+            match is_group {
+                true if address.mailbox.is_none() => line.push(';'),
+                true => line.extend([gap, &spec, ":"]),
+                false if name.is_empty() && has_brackets => line.extend([gap, "<", &spec, ">"]),
+                false if name.is_empty() => line.extend([gap, &spec]),
+                false if quotes.surround(&name) => {
+                    line.extend([gap, "\"", &name, "\" <", &spec, ">"])
+                }
+                false => line.extend([gap, &name, " <", &spec, ">"]),
+            }
+        }
         gap = if is_group && address.mailbox.is_some() {
             " "
         } else {
             ", "
         };
     }
-    if let Some(rejoined) = rejoined(list) {
-        quoted.extend(["\n", &rejoined]);
+    let mut distinct = Vec::new();
+    for line in lines.into_iter().chain(rejoined(list)) {
+        if !distinct.contains(&line) {
+            distinct.push(line);
+        }
     }
-    (!list.is_empty()).then(|| [bare, quoted].join("\n"))
+    (!list.is_empty()).then(|| distinct.join("\n"))
+}
+
+#[derive(Clone, Copy)]
+enum Quotes {
+    Never,
+    Always,
+    IfNeeded,
+}
+
+impl Quotes {
+    fn surround(self, name: &str) -> bool {
+        match self {
+            Self::Never => false,
+            Self::Always => true,
+            // These are the specials of RFC 5322.
+            Self::IfNeeded => name.contains(|it| "()<>[]:;@\\,.\"".contains(it)),
+        }
+    }
 }
 
 /// A bare `,` or `:` cuts an encoded word in two, and its start is stored as an address with no host.
