@@ -5,6 +5,7 @@ import contextlib
 from harness.accounts import AccountSteps, maildir
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, address
+from harness.lmtp import LmtpError
 from harness.pop3 import Pop3
 from test_upgrades import Steps
 
@@ -117,7 +118,18 @@ class AmidAnUpgrade(AccountSteps, Steps, ClusterCase):
         for name in (NAME, BOB):
             self.order("user delete", name)
         self.assertIn("upgrade finish", self.refusal("user rename", address(2), BOB))
+        self.assertRaises(LmtpError, self.send, BOB, "for the deleted user")
         self.assertIn("upgrade finish", self.refusal("user rename", address(2), NAME))
         self.finish()
         self.order("user rename", address(2), NAME)
         self.assertGreater(self.validity(NAME), before)
+
+    def test_a_hash_that_older_nodes_cannot_check_is_taken_only_once_the_upgrade_is_finished(self) -> None:
+        self.start_older(databases=1, users=1)
+        self.replace(self.cluster.nodes, CANDOR)
+        file = self.folder / "passwd"
+        file.write_text(f"{NAME}:$5$q+Zk-_==$27P6q1TUex8jziuP92bw5v5E/sScdWS.DwipXr4P5Q5\n")
+        self.assertIn("upgrade finish", self.refusal("user import", file))
+        self.finish()
+        self.order("user import", file)
+        self.assertIn(NAME, self.order("user list"))

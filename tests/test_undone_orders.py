@@ -55,6 +55,34 @@ class Forced(AccountSteps, SetAsideCase):
         self.order("user resume", SUSPENDED)
         self.assertEqual(self.login_result(SUSPENDED), "OK")
 
+    def test_a_suspension_and_a_hold_outlast_the_loss_of_their_accounts(self) -> None:
+        names = missing, added, held, gone = [f"{it}@example.test" for it in ("missing", "added", "held", "gone")]
+
+        def add_and_order() -> None:
+            for name in names:
+                self.add_account(name)
+                self.order("hold place" if name == held else "user suspend", name)
+            self.order("user delete", gone)
+
+        self.lose_and_force(add_and_order)
+        for name in (added, held):
+            self.add_account(name)
+        self.assertEqual(self.login_result(added), "UNAVAILABLE")
+        said = self.order("database confirm-accounts", "--all")
+        self.assertEqual([it in said for it in names], [True, True, True, False], said)
+        for name in (missing, added):
+            self.assertTrue(self.cluster.living().admin("GET", f"/v1/users/{name}")["suspended"])
+        self.assertIn(held, self.order("hold list"))
+        self.assertNotIn(gone, self.order("user list"))
+
+    def test_a_new_password_makes_up_for_an_undone_revocation(self) -> None:
+        made = self.cluster.living().admin("POST", f"/v1/users/{REVOKED}/app-passwords", {"name": "phone"})
+        self.lose_and_force(lambda: self.order("user app-password revoke", REVOKED, "phone"))
+        self.order("user passwd", REVOKED, "--password", NEW_PASSWORD)
+        self.assertNotIn(REVOKED, self.order("database confirm-accounts", "--all"))
+        results = [self.login_result(REVOKED, it) for it in (NEW_PASSWORD, made["password"])]
+        self.assertEqual(results, ["OK", "AUTHENTICATIONFAILED"])
+
     def test_all_wait_if_more_orders_were_undone_than_are_noted(self) -> None:
         def suspend_all_but_one() -> None:
             for number in range(NOTED_ORDERS + 1):

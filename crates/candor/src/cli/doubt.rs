@@ -33,6 +33,11 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
             say(format_args!(
                 "{account} is now {state}, since a forcing undid its {order}"
             ));
+            if undone.lacks_account {
+                say(format_args!(
+                    "{account} was missing, so it was added. No password fits it until `candor user passwd`"
+                ));
+            }
         }
         say(format_args!(
             "database {id} refuses mail for unknown addresses again"

@@ -9,12 +9,15 @@ use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_login::{Meaning, NamedAccount};
-use candor_mail::{AccessEdit, Change, Operation, Query, Refusal, RetentionChange};
+use candor_mail::{
+    AccessEdit, Account, Address, Change, Operation, Query, Refusal, RetentionChange,
+};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::names::request_for;
+use super::users::LOCKED_HASH;
 use super::{Admin, ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -45,12 +48,16 @@ pub struct UndoneOrder {
     pub order: String,
     /// Confirming places it again. After any other order, confirming suspends the account.
     pub is_hold: bool,
+    /// The account's creation was undone too. Confirming adds it, with no password that fits.
+    #[serde(default)]
+    pub lacks_account: bool,
 }
 
 impl UndoneOrder {
-    fn new(database: DatabaseId, note: SafeguardNote) -> Self {
+    fn new(database: DatabaseId, note: SafeguardNote, lacks_account: bool) -> Self {
         Self {
             database,
+            lacks_account,
             account: note.account,
             is_hold: note.safeguard == Safeguard::LegalHold,
             order: match note.safeguard {
@@ -82,8 +89,10 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
         };
         (found.closed_to_logins).extend((!undone.dropped.is_empty()).then_some(id));
         for note in undone.notes {
-            if !matches!(lacking_account(&admin, id, &note).await, Ok(None)) {
-                found.undone.push(UndoneOrder::new(id, note));
+            let lack = find_lack(&admin, id, &note).await;
+            if !matches!(lack, Ok(Lack::Nothing)) {
+                let lacks_account = matches!(lack, Ok(Lack::OrderAndAccount));
+                found.undone.push(UndoneOrder::new(id, note, lacks_account));
             }
         }
     }
@@ -129,18 +138,45 @@ pub(super) async fn confirm(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// `None` if the account is gone, has been added anew, or has moved to another database with the order.
-async fn lacking_account(
+/// What a forcing has taken, of an order and its account.
+enum Lack {
+    /// The order no longer matters, or has moved to another database with its account.
+    Nothing,
+    Order(Box<NamedAccount>),
+    OrderAndAccount,
+}
+
+async fn find_lack(
     admin: &Admin,
     database: DatabaseId,
     note: &SafeguardNote,
-) -> Result<Option<NamedAccount>, ApiError> {
-    let Meaning::FirstAddress(account) = admin.meaning(&note.account.parse()?).await? else {
-        return Ok(None);
+) -> Result<Lack, ApiError> {
+    let address = note.account.parse()?;
+    if admin.host().database_of(&address) != database {
+        return Ok(Lack::Nothing);
+    }
+    // An account that is added anew has none of the old passwords, but it is the same person's.
+    let binds_new_account = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
+    Ok(match admin.meaning(&address).await? {
+        Meaning::FirstAddress(account)
+            if binds_new_account || !account.profile.incarnation.is_in_first_timeline() =>
+        {
+            Lack::Order(Box::new(account))
+        }
+        Meaning::Unused if binds_new_account => Lack::OrderAndAccount,
+        _ => Lack::Nothing,
+    })
+}
+
+/// Otherwise a first login or an import would make the account later, without its order.
+async fn add_locked_account(admin: &Admin, address: Address) -> Result<(), ApiError> {
+    let account = Account {
+        password_hash: LOCKED_HASH.into(),
+        quota_bytes: None,
     };
-    let lacks_it = !account.profile.incarnation.is_in_first_timeline()
-        && admin.host().database_of(&account.first_address) == database;
-    Ok(lacks_it.then_some(account))
+    let create = Change::CreateAccounts(vec![(address.clone(), account)]);
+    admin.change(&address, create).await?;
+    Ok(())
 }
 
 /// A suspension stands in for every order that locked somebody out, since it destroys nothing.
@@ -149,8 +185,13 @@ async fn make_up_for(
     database: DatabaseId,
     note: &SafeguardNote,
 ) -> Result<(), ApiError> {
-    let Some(account) = lacking_account(admin, database, note).await? else {
-        return Ok(());
+    if let Lack::OrderAndAccount = find_lack(admin, database, note).await? {
+        add_locked_account(admin, note.account.parse()?).await?;
+    }
+    let account = match find_lack(admin, database, note).await? {
+        Lack::Nothing => return Ok(()),
+        Lack::Order(account) => account,
+        Lack::OrderAndAccount => return Err(Refusal::Unavailable.into()),
     };
     let change = match note.safeguard {
         Safeguard::LegalHold => Change::Retention(RetentionChange::PlaceHold),

@@ -100,7 +100,8 @@ impl Host {
         account: &Address,
         incarnation: Incarnation,
     ) -> Result<(), Refusal> {
-        if incarnation.is_in_first_timeline() {
+        if incarnation.is_in_first_timeline() && incarnation.timeline().0 == 0 {
+            // Its database has never been forced or restored.
             return Ok(());
         }
         let (database, query) = (self.database_of(account), Query::AccountsConfirmed);
@@ -109,10 +110,16 @@ impl Host {
             answer => return answer.map(drop),
         }
         let undone = self.undone_safeguards(database).await?;
+        let is_added_since = incarnation.is_in_first_timeline();
         let locks_out = |it: &SafeguardNote| {
-            it.account == account.as_str() && it.safeguard != Safeguard::LegalHold
+            it.account == account.as_str()
+                && match it.safeguard {
+                    Safeguard::LegalHold => false,
+                    Safeguard::Suspension => true,
+                    _ => !is_added_since,
+                }
         };
-        match undone.notes.iter().any(locks_out) || !undone.dropped.is_empty() {
+        match undone.notes.iter().any(locks_out) || !(is_added_since || undone.dropped.is_empty()) {
             true => Err(Refusal::AccountsInDoubt),
             false => Ok(()),
         }

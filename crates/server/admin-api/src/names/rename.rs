@@ -61,6 +61,9 @@ impl Admin {
             if let Some(master) = masters.find(|it| [to, &account.first_address].contains(it)) {
                 return Err(NameError::IsMaster(master.clone()).into());
             }
+            if account.name() != to {
+                self.require_claimable(account, to).await?;
+            }
             self.point(operator, to, account, Some(version)).await?;
             if account.name() != to {
                 self.outrank_earlier_holders(operator, account, to).await?;

@@ -9,6 +9,22 @@ use crate::connection::Operator;
 use crate::{Admin, ApiError};
 
 impl Admin {
+    /// Before the account claims the name, so that a rename which comes too early leaves no alias.
+    pub(super) async fn require_claimable(
+        &self,
+        account: &NamedAccount,
+        name: &Address,
+    ) -> Result<(), ApiError> {
+        if self.host().level() >= NAME_FLOORS_LEVEL {
+            return Ok(());
+        }
+        match self.meaning(name).await?.into_account() {
+            // The claim itself is refused, and says whose name it is.
+            Some(owner) if owner.first_address != account.first_address => Ok(()),
+            _ => self.require_no_earlier_holder(name).await,
+        }
+    }
+
     /// Before the account takes the name, and after it has claimed it, so that no other holder comes between.
     pub(super) async fn outrank_earlier_holders(
         &self,

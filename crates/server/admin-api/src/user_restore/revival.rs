@@ -8,10 +8,8 @@ use candor_mail::{
 use super::fenced::Fenced;
 use super::reader::{Reader, unexpected};
 use super::{Order, UserRestored};
+use crate::users::LOCKED_HASH;
 use crate::{Admin, ApiError};
-
-/// Its digest is all zeros, so no password fits it. An account without any hash would be LDAP's to open.
-const LOCKED_HASH: &str = "{SSHA256}AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
 
 pub(super) async fn present_account(
     admin: &Admin,

@@ -29,6 +29,19 @@ pub enum Safeguard {
     LegalHold,
 }
 
+impl Safeguard {
+    /// Whether this order also does all that an earlier one of another kind did.
+    fn covers(&self, earlier: &Self) -> bool {
+        matches!(
+            (self, earlier),
+            (
+                Self::NewPassword | Self::Deletion,
+                Self::RevokedAppPassword(_)
+            ) | (Self::Deletion, Self::Suspension)
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SafeguardNote {
     /// Its first address.
@@ -72,6 +85,12 @@ impl Safeguards {
                 None => self.notes.push(new.clone()),
             }
         }
+        let all = self.notes.clone();
+        self.notes.retain(|old| {
+            let mut later =
+                (all.iter()).filter(|it| it.commit > old.commit && it.account == old.account);
+            !later.any(|it| it.safeguard.covers(&old.safeguard))
+        });
         self.notes.sort_by_key(|it| it.commit);
         let oldest = ..self.notes.len().saturating_sub(MAX_NOTES);
         (self.dropped).extend(self.notes.drain(oldest).map(|it| it.commit));
