@@ -92,17 +92,28 @@ class TwoLiars(ClusterCase):
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_waits()
 
-    def test_etcd_knows_of_each_message_that_was_confirmed_without_the_third(self):
-        def noted():
-            key = f"/commits/{self.active.id}"
-            notes = (json.loads(it)["commits"] for name, it in self.etcd.contents().items() if name.endswith(key))
-            return max((note["positions"]["0"] for some in notes for note in some), default=0)
+    def noted(self):
+        key = f"/commits/{self.active.id}"
+        notes = (json.loads(it)["commits"] for name, it in self.etcd.contents().items() if name.endswith(key))
+        return max((note["positions"]["0"] for some in notes for note in some), default=0)
 
+    # Known issue: a copy counts as a witness until its silence is noticed.
+    @unittest.expectedFailure
+    def test_etcd_knows_of_mail_just_after_the_third_has_frozen(self):
+        for _ in range(10):
+            self.cluster.wait_healthy()
+            before = self.noted()
+            self.third.pause()
+            self.deliver("precious")
+            self.third.resume()
+            self.assertGreater(self.noted(), before)
+
+    def test_etcd_knows_of_each_message_that_was_confirmed_without_the_third(self):
         def is_noted_before_its_reply():
-            before = noted()
+            before = self.noted()
             self.deliver("precious")
             self.active.pause()
-            after = noted()
+            after = self.noted()
             self.active.resume()
             return after > before
 

@@ -23,6 +23,6 @@ The mail itself is gone, since no bytes of it are left.
 Most of that is the 10 ms between a node's notes, which bounds how fast it fills etcd. With three ackers up, nothing waits.
 
 **Left.** Mail needs no etcd. So a reply waits 250 ms at most, and after a failure none waits for 5 s. The built-in coordinator is not waited for, since it lies on a node's own disk.
-Nor is a third copy that is up and an acker, but has yet to get the last 25 ms.
+Nor is a third copy that is up and an acker, but has yet to get the last 25 ms. The tester of this fix showed that a frozen node counts as up for 0.7 to 1.5 s, and lost a message in that time. Closing that takes waiting for the third copy or the note, which has not been tried.
 
 **Test.** `test_etcd_knows_of_each_message_that_was_confirmed_without_the_third`. The simulator's nodes make only the regular notes.

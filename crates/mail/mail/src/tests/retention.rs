@@ -384,3 +384,19 @@ fn kept_mail_returns_to_no_folder() {
     assert_eq!(lone.open(ANN, INBOX).folder.messages, 0);
     assert_eq!(lone.all_hidden(ANN), kept);
 }
+
+#[test]
+fn what_was_kept_in_doubt_goes_though_its_account_has_moved() {
+    let (mut source, mut target) = (
+        Lone::with_folders(&[("Work", Uses::NONE)]),
+        Lone::receiving(),
+    );
+    source.lead_in(Epoch(1_710_000_000));
+    source.must(ANN, delete_folder("Work"));
+    source.tidy();
+    source.must(ANN, Change::ConfirmAccounts);
+    source.copy_ann_to(&mut target);
+    assert_eq!(target.all_hidden(ANN).len(), 1);
+    target.pass_days(1);
+    assert_eq!(target.all_hidden(ANN).len(), 0);
+}

@@ -67,6 +67,11 @@ pub(crate) fn schedule_again(
     while let Some(key) = records::first_key(pages, tree, range)? {
         let id @ HiddenId { due, .. } = HiddenId::parse(&key)?;
         if id.is_kept_by_hold() {
+            // Without a hold, it was kept only out of doubt.
+            if listing.legal_hold.is_none() {
+                let soon = served_seconds(pages, now)?.saturating_add(1);
+                schedule_at(pages, address, soon, now)?;
+            }
             break;
         }
         let covered = schedule_at(pages, address, arrival.served_seconds_of_database(due), now)?;
