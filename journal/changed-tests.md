@@ -272,3 +272,32 @@ These four mends were made by the one who checked. A third person has since chec
 | The model `deposed_active` is rewritten, without `with_one_acker_a_restart_loses_mail` and `two_rules_back_up_the_promise` | They tested a loss that is fixed, and two deleted rules. Checked by another: stricter on the whole, but **only the simulator now has unanswered swaps and a superseded active's promise.** Dropping one guard with its mutation opened a loss among five nodes, which is fixed |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` first creates a folder | It failed once folder ids skipped after a restart: the value was 256 higher than it pins. The new folder takes that skip. The assertions are unchanged. Not checked by another |
 | `test_retention.Holds` confirms the accounts before its last deletion, and `ids_outlast…` creates its folder before the skip | Deleting now waits, and folder ids skip. Checked by another: no assertion was removed |
+
+## Since 0.3.0
+
+Unless a row says otherwise, someone who did not make the change has read the old and the new text.
+
+| change | why, and how strict |
+|---|---|
+| The simulator always shows the watch, judges the history of a run that hangs, and harms a second disk again | Stricter |
+| A simulated run that waits for a discarded folder ends early | **Less strict** for those runs. Their history is judged, but the last reads are left out, and nothing counts them. Not mended yet |
+| The simulator's operator repeats a forcing after 20 s | **Less strict** at first, since it excused any fork. It now repeats only one that was cut off or undone |
+| The simulator's check of room believes a suspect disk's own count | **Slightly less strict.** The old check blamed a right release of log |
+| `log_that_the_archive_lacks_*` and `the_active_stays_until_its_node_starves` end their fault before the last checks | As strict: that is after their own assertions |
+| `a_last_block_that_stays_unreadable_*` stops the nodes cleanly | **Narrower**, since a crash now makes it wait. The crash has since got a scenario of its own |
+| A scenario of a deposed active has an old disk in place of an empty one. In another the operator vouches | The empty case is in `emptied_copies`. The second does not assert that the word was needed |
+| Two assertions in `failover/rule.rs` expect a wait between two forcings | Stricter for safety. They asserted the bug |
+| Two scenarios in `unraised_forcings` expect `TwoTimelines`, and a forcing that keeps the later mail | They still demand a wait. **Nobody else has checked this** |
+| `a_release_wakes_idlers_*` settles after its restart | As strict |
+| The test of mail kept in doubt stopped asserting that it goes | **It hid a bug.** The assertion is back, and the bug is fixed |
+| The model of accounts' lives excuses Trash that was overdue before a hold, and believes LIST about a use | **Less strict** than its first form. Not mended yet |
+| Tests of the archive expect refusals: between two histories, past the mark, and before undated changes | They asserted bugs. At first one no longer checked the plain restore, and the rig marked times unasked. Both are mended |
+| Tests of hidden mail order its destruction, and an export names it | As strict: the same days, and an exact list |
+| Tests give the consent that `put-back` and `node remove` now need, and confirm the accounts after a restore | As strict about mail |
+| Tests of expiry no longer rely on `none` leaving a usual name its use | As strict |
+| A forced database keeps no migrated UIDVALIDITY unasked | Stricter. It asserted the bug |
+| `test_a_copy_that_changes_disks_is_seeded_anew` is gone | It asserted the bug. `test_changing_disks.InService` asserts the opposite |
+| `test_namespaces` allows `* OK Still working` before a `BYE` | As strict: nothing else may come |
+| Five tests of what waits for level 4 start at level 3 in the stand-in, and roll through two builds | As strict. It broke `test_growth_under_faults`, which is mended |
+| The roll in `test_features_under_faults` allows packed tails from level 4 on | Right for that level. It also replaces two settings that 0.3.0 writes itself, which **nobody else has checked** |
+| `test_known_issues.RemovedNode` also deletes `members-b` | Else the removed node would know of its removal. **Nobody else has checked this** |

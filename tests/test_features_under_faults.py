@@ -183,7 +183,8 @@ class Roll(Features, Steps, FaultCase):
         for port, node in enumerate(self.cluster.nodes, claim_ports()):
             node.entry["pop3"], config = f"127.0.0.1:{port}", Path(node.entry["config"])
             added = f'return_space = true\n[listen]\npop3 = "{node.entry["pop3"]}"'
-            config.write_text(config.read_text().replace("[listen]", added))
+            without = re.sub(r"(?m)^(pop3|return_space) = .*\n", "", config.read_text())
+            config.write_text(without.replace("[listen]", added))
         self.crash_all(self.active_of(0))
         self.recover()
         self.start_pop3()

@@ -33,6 +33,7 @@ pub mod overview;
 pub mod quarantine;
 mod repair;
 mod routes;
+mod scrapes;
 pub mod scripts;
 mod shared_answer;
 pub mod status;

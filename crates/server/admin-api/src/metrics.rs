@@ -1,12 +1,8 @@
-//! `GET /metrics`: this node alone, since Prometheus asks every node.
+//! This node's metrics, as Prometheus reads them.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use axum::Extension;
-use axum::extract::State;
-use axum::http::HeaderName;
-use axum::http::header::CONTENT_TYPE;
 use candor_host::{Cause, CopyReport, NodeReport};
 use candor_replica::{CopyStatus, Fullness, RoleName, Symptom};
 use candor_tls::Expiry;
@@ -15,9 +11,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::time::{Duration, Instant};
 
-use super::{Admin, Shared};
+use super::Admin;
 
 /// Each set of files, by what it is for.
 pub type Certificates = Vec<(&'static str, Arc<dyn candor_tls::Reload>)>;
@@ -29,10 +24,6 @@ pub struct Connections {
     pub accepted: Counter,
     pub refused: Counter,
 }
-
-const REST_PER_WORK: u32 = 9;
-const MAX_REST: Duration = Duration::from_secs(1);
-const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Labels = Vec<(&'static str, String)>;
 type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
@@ -183,31 +174,7 @@ const COPY_COUNTERS: &[CopyFigure] = &[
     }),
 ];
 
-/// The last text, when its making began, and when the next one's may.
-#[derive(Default)]
-pub(crate) struct LastScrape(tokio::sync::Mutex<Option<(String, Instant, Instant)>>);
-
-/// It needs no token, so a flood of them must not take a thread from the mail. Those that wait
-/// together share one text, and none gets a text from before it asked.
-pub(crate) async fn scrape(
-    State(admin): Shared,
-    Extension(last): Extension<Arc<LastScrape>>,
-) -> ([(HeaderName, &'static str); 1], String) {
-    let (asked, mut last) = (Instant::now(), last.0.lock().await);
-    match &*last {
-        Some((text, began, _)) if *began > asked => {
-            return ([(CONTENT_TYPE, FORMAT)], text.clone());
-        }
-        Some((.., rested)) => tokio::time::sleep_until(*rested).await,
-        None => {}
-    }
-    let (began, text) = (Instant::now(), make_text(&admin).await);
-    let rest = (REST_PER_WORK * began.elapsed()).min(MAX_REST);
-    *last = Some((text.clone(), began, Instant::now() + rest));
-    ([(CONTENT_TYPE, FORMAT)], text)
-}
-
-async fn make_text(admin: &Admin) -> String {
+pub(super) async fn make_text(admin: &Admin) -> String {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, admin);
     add_suspects(&mut registry, admin);

@@ -16,7 +16,7 @@ pub(super) fn all() -> Vec<Route> {
     vec![
         route("GET /healthz", Anyone, || async { "ok\n" }, "Whether the process answers"),
         route("GET /readyz", Anyone, health::readiness, "Whether this node should be sent clients"),
-        route("GET /metrics", Anyone, metrics::scrape, "This node's metrics, for Prometheus").with(Arc::<metrics::LastScrape>::default()),
+        route("GET /metrics", Anyone, scrapes::scrape, "This node's metrics, for Prometheus").with(Arc::<scrapes::LastScrape>::default()),
         route("GET /v1/openapi.json", Anyone, openapi::show, "This API, in OpenAPI 3.1"),
 
         route("GET /v1/status", ReadOnly, status_parts::whole, "Show every node, database and copy").with(latest()),
