@@ -495,3 +495,14 @@ The records bear on 1 to 5, 11 to 15, 18 to 21, 23, 24, 32, 37, 38, 97, 99, 113,
 | 33 | With one of three nodes down and another emptied, a database waits for an operator if the third has restarted or lost etcd | Yes. Going on could lose mail, if etcd had gone back unseen |
 | 17 | Vouching is now named among the acts that change a UIDVALIDITY | No. The list admits more |
 | 133 | It holds only once `token revoke` has succeeded | No. The list admits more |
+
+## Check 10
+
+After the fixes of release 0.4.0, on a release build of 6a043662. Other tests ran beside it. These runs use the project's own checker.
+
+| What ran | Result |
+|---|---|
+| Four soaks of two minutes, from seed 450384 | 166 faults, 280,021 requests, no violation. The longest outage was 24.6 s, and 0.9 s with one faulty node |
+| `test_features_under_faults.Roll`, from the real 658b3b48 | It passed |
+
+An independent checker found no violation in seven runs of 658b3b48, with over 27,000 deliveries. Its records did not bear on times, partitions, etcd, forcings, the archive, Sieve or POP3.
