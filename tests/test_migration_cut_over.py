@@ -1,7 +1,5 @@
 """Only a whole account is cut over, and after that a pass takes nothing from it."""
 
-import unittest
-
 import test_migration_reports
 from harness import mail
 from harness.moving import names
@@ -48,7 +46,6 @@ class CutOver(test_migration_reports.Moving):
         self.assertEqual([it[0] for it in names(here, "LSUB")], ["Late"])
         self.assertIn("\\Archive", {it[0]: it[2] for it in names(here, "LIST")}["Bin"])
 
-    @unittest.expectedFailure
     def test_mail_that_a_purge_has_marked_can_be_put_back_though_no_pass_was_final(self):
         dovecot = self.dovecot()
         old = dovecot.imap(USER)
@@ -56,12 +53,13 @@ class CutOver(test_migration_reports.Moving):
         self.migrate(dovecot)
         for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)"):
             old.ok(command)
-        self.migrate(dovecot)
+        old.ok(r"APPEND INBOX (\Deleted)", mail.message("came late"))
+        self.assertEqual((self.migrate(dovecot), self.report["hidden"]), ((0, "identical"), 2))
         here = self.node.imap(USER)
         for command in ("SELECT INBOX", "CLOSE"):
             here.ok(command)
         self.cluster.command("user unhide", USER)
-        self.assertEqual(here.status("INBOX")["MESSAGES"], 1)
+        self.assertEqual(list(here.bodies().values()), [mail.message("only copy"), mail.message("came late")])
 
     def incomplete_maildir(self):
         maildir = self.folder / "Maildir"

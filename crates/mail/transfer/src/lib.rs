@@ -7,6 +7,7 @@
 mod account;
 mod compare;
 mod cut_over;
+mod delta;
 mod dry_run;
 mod error;
 mod fitting;

@@ -5,18 +5,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, FolderOrigin, ModSeq, Phase, Step};
-use candor_mail::{Uid, UidValidity, Update};
+use candor_mail::{Uid, UidValidity};
 use candor_protocol::MailService;
 
-use crate::account::folder_names;
-use crate::cut_over::{marks_deleted, only_add_flags};
+use crate::cut_over::marks_deleted;
 use crate::guesses::{Guesses, is_same_message};
 use crate::names::copy_names;
-use crate::namesakes::check_excluded_namesakes;
-use crate::plan::{Planned, is_discarded, plan, source_validity};
+use crate::plan::{Planned, is_discarded, source_validity};
 use crate::pump::{listed_bytes, take_batch};
 use crate::purge::check_source_has_mail;
-use crate::source::{find, same_flags};
+use crate::source::find;
 use crate::steps::{ClosedFolder, Steps};
 use crate::{Account, Error, Listing, Progress, Result, Source, Summary, compare, pump};
 use crate::{Omission, Omitted};
@@ -41,7 +39,7 @@ pub struct Outcome {
     pub updated: u64,
     pub expunged: u64,
     pub deleted_folders: u64,
-    /// What was expunged, and the mail of folders that were deleted or copied afresh.
+    /// What was expunged or marked as deleted, and the mail of folders that were deleted or copied afresh.
     pub hidden: u64,
     pub left_out: BTreeSet<Omission>,
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
@@ -58,15 +56,6 @@ pub struct Outcome {
     pub(crate) names_digest: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct Delta {
-    new: Vec<Summary>,
-    pub updates: Vec<Update>,
-    /// Their UIDs may name other messages than they do here.
-    doubtful: Vec<Summary>,
-    pub expunged: Vec<Summary>,
-}
-
 impl MigrationPass<'_> {
     /// If it fails, each folder is whole, as of this pass or the last, or else closed.
     pub async fn run<S: MailService>(
@@ -75,49 +64,21 @@ impl MigrationPass<'_> {
         account: &Account<S>,
     ) -> Result<Outcome> {
         let steps = &Steps::new(account);
-        let here = account.names().await?;
-        let survey = source.survey().await?;
-        let here = account.origins(&folder_names(&here)).await?;
-        let own_namespace = account.namespace().await?;
-        let new_namespace = survey.namespace.clone().filter(|it| *it != own_namespace);
-        let mut plan = plan(&survey, here, &own_namespace, self)?;
-        if !self.may_delete {
-            check_excluded_namesakes(source, account, &survey, &plan).await?;
-        }
-        if !self.may_delete && !plan.keeps_all {
+        let (survey, mut plan, mut outcome) = self.prepare(source, account).await?;
+        if plan.needs_mail_at_source {
             check_source_has_mail(source, steps, &mut plan).await?;
         }
         let replaced = plan.folders.iter().filter(|it| it.must_discard);
         let discarded = replaced.flat_map(|it| &it.here).chain(&plan.deletions);
-        let mut outcome = Outcome {
-            hidden: discarded.map(|it| u64::from(it.folder.messages)).sum(),
-            left_out: survey.left_out.clone(),
-            deleted_folders: plan.deletions.len() as u64,
-            kept: plan
-                .kept
-                .iter()
-                .map(|it| u64::from(it.folder.messages))
-                .sum(),
-            kept_folders: plan.kept.len() as u64,
-            names_digest: compare::digest_names(&survey),
-            ..Outcome::default()
-        };
+        outcome.hidden = discarded.map(|it| u64::from(it.folder.messages)).sum();
+        outcome.deleted_folders = plan.deletions.len() as u64;
         for folder in plan.folders.iter_mut().filter(|it| it.must_discard) {
             let name = folder.source.name.clone();
             let examined = examine(source, account, folder, plan.keeps_all).await;
             folder.is_diverged = examined.map_err(Error::in_folder(&name))?;
         }
-        match new_namespace {
-            // Its apps and scripts have come to use the names that it shows.
-            Some(theirs) if plan.keeps_all => {
-                outcome.keeps_namespace = true;
-                outcome.left_out.insert(Omitted::Unwanted.of(format!(
-                    "the source's {theirs}, since the account is cut over with {own_namespace}; \
-                     see `candor user namespace`"
-                )));
-            }
-            Some(namespace) => account.set_namespace(namespace).await?,
-            None => {}
+        if let Some(namespace) = plan.namespace.take() {
+            account.set_namespace(namespace).await?;
         }
         let settled = plan.settled_names();
         // New folders are closed before any is filled. A missing one would look deleted to a client.
@@ -190,8 +151,7 @@ impl MigrationPass<'_> {
             delta => delta?,
         };
         if keeps_all {
-            outcome.kept += std::mem::take(&mut delta.expunged).len() as u64;
-            outcome.kept_flags += only_add_flags(&mut delta.updates, &inventory);
+            delta.only_add(&inventory, outcome);
         }
         let highest_modseq = listing.highest_modseq.unwrap_or(least_modseq);
         let is_level = last.phase == Phase::Whole
@@ -206,10 +166,11 @@ impl MigrationPass<'_> {
 
         begin(steps, folder).await?;
         // A folder that is begun afresh may have got a new id.
-        let id = folder.here.as_ref().ok_or(NOT_BEGUN)?.folder.id;
+        let begun = folder.here.as_ref().ok_or(NOT_BEGUN)?;
+        let (id, shown) = (begun.folder.id, begun.transfer.ok_or(NOT_BEGUN)?.uid_next);
         let name = &here.folder.name;
         let mut closed = ClosedFolder { steps, id, name };
-        outcome.hidden += delta.expunged.len() as u64;
+        outcome.hidden += delta.to_hide(&inventory, shown);
         outcome.expunged += delta.expunged.len() as u64;
         outcome.updated += delta.updates.len() as u64;
         closed.hide(&delta.expunged).await?;
@@ -228,64 +189,6 @@ impl MigrationPass<'_> {
             has_own_modseqs: listing.highest_modseq.is_none(),
         };
         steps.take(finish).await.map(drop)
-    }
-
-    /// Sessions may have seen the UIDs below `shown`, so none of those can be added.
-    pub(crate) fn delta(
-        &self,
-        listing: &Listing,
-        inventory: &[Summary],
-        shown: Uid,
-        least_modseq: ModSeq,
-    ) -> Result<Delta> {
-        let mut delta = Delta::default();
-        let diverged = |why| Err(Error::Diverged(why));
-        if listing.uid_next < shown {
-            let [from, to] = [shown.0, listing.uid_next.0];
-            return diverged(format!(
-                "the source's UIDNEXT went back from {from} to {to}"
-            ));
-        }
-        let has_modseq = listing.highest_modseq.is_some();
-        let guesses = Guesses::new(listing, inventory);
-        for message in &listing.messages {
-            let Summary { uid, date, .. } = *message;
-            let modseq = if has_modseq {
-                message.modseq
-            } else {
-                self.first_modseq
-            };
-            match find(inventory, uid) {
-                None if uid < shown => {
-                    return diverged(format!("the source's UID {} has come back", uid.0));
-                }
-                None => delta.new.push(Summary {
-                    modseq,
-                    ..message.clone()
-                }),
-                Some(here) => {
-                    let is_redated = here.date.unix_seconds != date.unix_seconds;
-                    // Sizes may be estimates, and then every pass would read all the mail.
-                    let is_resized = self.may_replace && here.bytes != message.bytes;
-                    if is_redated || is_resized || guesses.may_be_mistaken(here, message) {
-                        delta.doubtful.push(message.clone());
-                    }
-                    let least = if has_modseq { modseq } else { least_modseq };
-                    let flags = listing.flags_beside(message, here);
-                    if is_redated || here.modseq < least || !same_flags(&here.flags, &flags) {
-                        delta.updates.push(Update {
-                            uid,
-                            modseq,
-                            flags,
-                            date,
-                        });
-                    }
-                }
-            }
-        }
-        let gone = inventory.iter().filter(|it| listing.lacks(it.uid));
-        delta.expunged = gone.cloned().collect();
-        Ok(delta)
     }
 }
 

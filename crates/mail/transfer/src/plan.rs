@@ -17,9 +17,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
+use candor_protocol::MailService;
 
+use crate::account::folder_names;
+use crate::compare::digest_names;
 use crate::fitting::shared_name;
-use crate::{Error, MigrationPass, Result, SourceFolder, Survey};
+use crate::namesakes::check_excluded_namesakes;
+use crate::{
+    Account, Error, MigrationPass, Omitted, Outcome, Result, Source, SourceFolder, Survey,
+};
 
 pub(crate) struct Plan {
     pub folders: Vec<Planned>,
@@ -28,6 +34,10 @@ pub(crate) struct Plan {
     pub keeps_all: bool,
     /// Folders that are not deleted for that reason.
     pub kept: Vec<FolderOrigin>,
+    /// A source without any mail is refused, since the pass would hide all that is here.
+    pub needs_mail_at_source: bool,
+    /// The source's, if the account is to take it.
+    pub namespace: Option<Namespace>,
 }
 
 pub(crate) struct Planned {
@@ -52,7 +62,42 @@ impl Plan {
     }
 }
 
-pub(crate) fn plan(
+impl MigrationPass<'_> {
+    /// How both a pass and its dry run begin. It changes nothing. The outcome has what is known so far.
+    pub(crate) async fn prepare<S: MailService>(
+        &self,
+        source: &mut impl Source,
+        account: &Account<S>,
+    ) -> Result<(Survey, Plan, Outcome)> {
+        let here = account.names().await?;
+        let survey = source.survey().await?;
+        let here = account.origins(&folder_names(&here)).await?;
+        let own_namespace = account.namespace().await?;
+        let mut plan = plan(&survey, here, &own_namespace, self)?;
+        if !self.may_delete {
+            check_excluded_namesakes(source, account, &survey, &plan).await?;
+        }
+        let kept = plan.kept.iter().map(|it| u64::from(it.folder.messages));
+        let mut outcome = Outcome {
+            left_out: survey.left_out.clone(),
+            kept: kept.sum(),
+            kept_folders: plan.kept.len() as u64,
+            names_digest: digest_names(&survey),
+            ..Outcome::default()
+        };
+        // Its apps and scripts have come to use the names that it shows.
+        if let Some(theirs) = plan.namespace.take_if(|_| plan.keeps_all) {
+            outcome.keeps_namespace = true;
+            outcome.left_out.insert(Omitted::Unwanted.of(format!(
+                "the source's {theirs}, since the account is cut over with {own_namespace}; \
+                 see `candor user namespace`"
+            )));
+        }
+        Ok((survey, plan, outcome))
+    }
+}
+
+fn plan(
     survey: &Survey,
     here: Vec<FolderOrigin>,
     namespace: &Namespace,
@@ -152,6 +197,8 @@ pub(crate) fn plan(
             deletions,
             keeps_all,
             kept,
+            needs_mail_at_source: !pass.may_delete && !keeps_all,
+            namespace: survey.namespace.clone().filter(|it| it != namespace),
         }),
         false => Err(Error::Clashes(clashes)),
     }

@@ -140,7 +140,7 @@ impl Mailbox<'_> {
         Ok(Answer::Appended { uid_validity, uid })
     }
 
-    fn name_of(&self, pages: &mut dyn ReadPages, id: FolderId) -> Result<String> {
+    pub fn name_of(&self, pages: &mut dyn ReadPages, id: FolderId) -> Result<String> {
         let mut cursor = self.tree()?.forward(NameList::Folders.all());
         while let Some((key, value)) = cursor.next(pages)? {
             if records::decode::<Named>(key, value)?.id == id {

@@ -102,6 +102,26 @@ fn it_costs_no_quota_and_returns_once_with_its_bytes_and_keywords() {
 }
 
 #[test]
+fn a_message_that_is_marked_and_then_taken_out_at_once_is_hidden_once() {
+    let (mut lone, folder) = Lone::with_accounts(CACHE_BYTES);
+    let [begin, add, hide, finish] = hiding(folder, message(50_000));
+    lone.must(ANN, begin);
+    lone.must(ANN, add);
+    let messages = vec![Update {
+        uid: Uid(1),
+        modseq: ModSeq(2),
+        flags: flags(Flags::DELETED, &[]),
+        date: message(1).date,
+    }];
+    lone.step(FIRST, Step::Update { folder, messages }).unwrap();
+    assert_eq!(lone.hidden().len(), 1);
+    lone.must(ANN, hide);
+    lone.must(ANN, finish);
+    assert_eq!(lone.serve(0), 1);
+    assert_eq!(lone.serve(2 * HIDDEN_DAYS * DAY_SECONDS), 0);
+}
+
+#[test]
 fn no_time_destroys_it_without_an_operators_word() {
     let (mut lone, inbox) = Lone::with_hidden(message(5000));
     lone.served_seconds += 100 * HIDDEN_DAYS * DAY_SECONDS;

@@ -16,7 +16,7 @@ use crate::folder::names;
 use crate::job::{Result, Stop};
 use crate::message::stored;
 use crate::schema::keys::HIDDEN;
-use crate::schema::{Charge, Hidden, records};
+use crate::schema::{Charge, Entry, Hidden, records};
 use crate::transfer::{Transfer, expiry, unseen_modseq};
 use crate::{Flags, FolderId, HiddenId, HiddenMessage, MAX_STEP_MESSAGES, PIECE_BYTES};
 use crate::{ModSeq, Packed, Phase, Refusal, Uid, Uses};
@@ -62,25 +62,61 @@ impl Transfer<'_, '_> {
     ) -> Result<()> {
         let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
         let (tree, name) = (self.mailbox.tree()?, names::new_name(name)?);
-        let due = expiry::schedule(pages, self.address, self.now)?;
-        let due = self.mailbox.arrival.served_seconds(due);
         let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
+        let mut taken = Vec::new();
         for &uid in uids {
             if let Some(entry) = self.find(pages, &folder, uid)? {
                 edit.remove(pages, uid, &entry)?;
-                let id = HiddenId {
-                    due,
-                    folder: id,
-                    uid,
-                    stored: entry.stored.0,
-                };
-                let bytes = name.len() + entry.flags.keyword_bytes();
-                disk_space::require_for_entries(pages, limits::stored_bytes(bytes as u64))?;
-                let folder = name.clone();
-                records::put(pages, tree, &id.key(), &Hidden { folder, entry })?;
+                taken.push((uid, entry));
             }
         }
+        self.put_hidden(pages, (id, &name), taken)?;
         self.conclude(pages, edit)
+    }
+
+    /// For messages that get `\Deleted` from the source. That may be the first half of a purge, which
+    /// the next EXPUNGE here would complete. So each is hidden too, while it stays in its folder.
+    pub(super) fn hide_copies(
+        &self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        marked: Vec<(Uid, Entry)>,
+    ) -> Result<()> {
+        if marked.is_empty() {
+            return Ok(());
+        }
+        for (_, entry) in &marked {
+            stored::share(pages, self.mailbox.tree()?, entry.stored)?;
+        }
+        let name = self.mailbox.name_of(pages, id)?;
+        self.put_hidden(pages, (id, &name), marked)
+    }
+
+    /// Each entry brings its own reference to its stored message.
+    fn put_hidden(
+        &self,
+        pages: &mut dyn WritePages,
+        (folder, name): (FolderId, &str),
+        entries: Vec<(Uid, Entry)>,
+    ) -> Result<()> {
+        let tree = self.mailbox.tree()?;
+        let due = expiry::schedule(pages, self.address, self.now)?;
+        let due = self.mailbox.arrival.served_seconds(due);
+        for (uid, entry) in entries {
+            let id = HiddenId {
+                due,
+                folder,
+                uid,
+                stored: entry.stored.0,
+            };
+            let bytes = name.len() + entry.flags.keyword_bytes();
+            disk_space::require_for_entries(pages, limits::stored_bytes(bytes as u64))?;
+            // A copy of it may have been hidden in the same second.
+            destroy(pages, tree, id)?;
+            let folder = name.to_owned();
+            records::put(pages, tree, &id.key(), &Hidden { folder, entry })?;
+        }
+        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@
 //! So messages may come in any order, and nobody sees half of them.
 
 pub(crate) mod expiry;
+mod filling;
 pub(crate) mod hidden;
 pub(crate) mod origin;
 pub(crate) mod past_transfers;
@@ -11,19 +12,17 @@ pub(crate) mod past_transfers;
 use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::accounts::MAX_SEED;
-use crate::account::limits;
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, disk_space, doubt, former, graveyard};
+use crate::account::{directory, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::rows::Rows;
 use crate::folder::{expunges, folders, names};
 use crate::job::{Result, Stop, Time};
-use crate::message::{append, flags};
-use crate::schema::{Charge, Entry, FolderState, Origin, Past, SourceValidity, Task};
+use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task};
 use crate::{
-    Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
+    Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES,
 };
-use crate::{ModSeq, NewMessage, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+use crate::{ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
 pub(crate) enum Outcome {
     Answered(Box<Answer>),
@@ -269,67 +268,6 @@ impl Transfer<'_, '_> {
         });
         expunges::forget_all(pages, self.mailbox.tree()?, &mut folder)?;
         self.save(pages, &before, &folder)
-    }
-
-    fn add(
-        &mut self,
-        pages: &mut dyn WritePages,
-        id: FolderId,
-        messages: &[(Uid, ModSeq, NewMessage)],
-    ) -> Result<()> {
-        let (folder, origin) = self.held(pages, id, &[Phase::Filling])?;
-        if !messages.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(Stop::invalid("the UIDs of a step must ascend"));
-        }
-        let (mut new, mut charge, mut disk_bytes) = (Vec::new(), Charge::default(), 0);
-        for (uid, modseq, message) in messages {
-            if !(origin.uid_next..Uid(u32::MAX)).contains(uid) {
-                return Err(Stop::invalid(format!("UID {} can't be used", uid.0)));
-            }
-            if self.find(pages, &folder, *uid)?.is_none() {
-                let flags = flags::checked(&message.flags)?;
-                charge = charge.plus(Charge {
-                    mail_bytes: append::checked_bytes(message)?,
-                    overhead_bytes: limits::overhead_bytes(message.structure.len() as u32, &flags),
-                });
-                disk_bytes += limits::stored_bytes(message.last_piece.len() as u64);
-                new.push((*uid, unseen_modseq(origin, *modseq)?, flags, message));
-            }
-        }
-        folder.check_room(0, new.len() as u64)?;
-        self.mailbox.require_room(charge)?;
-        disk_space::require(pages, disk_bytes + charge.overhead_bytes)?;
-        let mut edit = FolderEdit::new(self.mailbox.tree()?, folder, folder.highest_modseq);
-        for (uid, modseq, flags, message) in new {
-            let entry = self.mailbox.store(pages, message, flags, modseq)?;
-            edit.at(modseq).place(pages, uid, entry)?;
-        }
-        self.conclude(pages, edit)
-    }
-
-    fn update(
-        &mut self,
-        pages: &mut dyn WritePages,
-        id: FolderId,
-        messages: &[Update],
-    ) -> Result<()> {
-        let (folder, origin) = self.held(pages, id, &[Phase::Filling])?;
-        let mut edit = FolderEdit::new(self.mailbox.tree()?, folder, folder.highest_modseq);
-        let (mut charge, mut disk_bytes) = (Charge::default(), 0);
-        for update in messages {
-            let flags = flags::checked(&update.flags)?;
-            let modseq = unseen_modseq(origin, update.modseq)?;
-            if let Some(mut old) = self.find(pages, &folder, update.uid)? {
-                old.date = update.date;
-                let overhead_bytes = limits::overhead_bytes(old.structure_bytes, &flags);
-                charge.overhead_bytes += overhead_bytes.saturating_sub(old.overhead_bytes());
-                disk_bytes += disk_space::keyword_growth(&old.flags, &flags, folder.messages);
-                edit.at(modseq).set_flags(pages, update.uid, old, flags)?;
-            }
-        }
-        self.mailbox.require_room(charge)?;
-        disk_space::require_for_entries(pages, disk_bytes)?;
-        self.conclude(pages, edit)
     }
 
     fn finish(
