@@ -91,6 +91,21 @@ class OtherCopies(Orders, SetAsideCase):
         for verb in ("export", "salvage"):
             self.assertIn('"Spam" has no special use', self.order(f"user {verb}", USER, self.folder / verb))
 
+    def test_special_uses_and_exemptions_outlast_a_maildir(self):
+        self.start(databases=1, users=3)
+        self.create("Spam", "Trash", '"Deleted Items"', "Gesendet", "Drafts")
+        self.order("user special-use", USER, "Spam", "none")
+        self.order("user special-use", USER, "Gesendet", "sent")
+
+        def uses(user):
+            with self.session(user) as session:
+                return {name: attributes for name, _, attributes in names(session, "LIST")}
+
+        for verb, user in (("export", address(1)), ("salvage", address(2))):
+            self.order(f"user {verb}", USER, self.folder / verb)
+            self.order("migrate", user, "--from", f"maildir:{self.folder / verb}", "--final")
+            self.assertEqual(uses(user), uses(USER))
+
     def test_a_put_back_names_an_exemption_that_the_forcing_undid(self):
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         self.create("Spam", "Trash")

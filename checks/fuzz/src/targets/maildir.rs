@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use candor_mail::canonical_name;
-use candor_transfer::maildir::{Keywords, UidList, parse_subscriptions, with_crlf};
+use candor_transfer::maildir::{Keywords, UidList, parse_subscriptions, parse_uses, with_crlf};
 
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
@@ -21,6 +21,11 @@ pub fn run(input: &[u8]) {
     for name in parse_subscriptions(&text, '.', None) {
         assert_eq!(canonical_name(&name), name);
     }
+    assert!(
+        parse_uses(&text)
+            .keys()
+            .all(|it| !it.contains(['\t', '\n']))
+    );
     let served = with_crlf(Bytes::copy_from_slice(input));
     assert!(memchr::memchr_iter(b'\n', &served).all(|at| served[..at].ends_with(b"\r")));
     let without_returns =

@@ -11,6 +11,7 @@ use candor_protocol::MailService;
 use tokio::time::{Instant, sleep};
 
 use crate::Omitted;
+use crate::maildir::not_told_by_names;
 use crate::source::find;
 use crate::steps::Steps;
 use crate::{
@@ -93,6 +94,7 @@ impl<S: MailService> Account<S> {
                 resumes_at: Some(resumes_at),
             });
         }
+        survey.stated_uses = not_told_by_names(&survey.folders);
         let subscribed = names.into_iter().filter(|it| it.is_subscribed);
         survey.subscriptions = subscribed.map(|it| it.name).collect();
         Ok(survey)

@@ -77,10 +77,14 @@ fn wanted_uses<'n>(
             }
         }
     } else {
-        // The source knows no uses, so its apps have gone by the names.
+        // The source's apps have gone by the names, but for what an export has stated.
+        let stated = &survey.stated_uses;
+        wanted.extend(stated.iter().map(|(name, &uses)| (&name[..], uses)));
         let contested = own.iter().fold(Uses::NONE, |all, it| all.with(shown(it)));
-        taken = theirs.iter().fold(taken, |all, it| all.with(shown(it)));
+        let uses_of = |name: &str| stated.get(name).copied().unwrap_or(shown(name));
+        taken = theirs.iter().fold(taken, |all, it| all.with(uses_of(it)));
         let mut oldest_first = Vec::from_iter(&survey.folders);
+        oldest_first.retain(|it| !stated.contains_key(&it.name));
         oldest_first.sort_by_key(|it| it.uid_validity.0);
         for name in oldest_first.into_iter().map(|it| &it.name[..]) {
             let usual = Uses::usual_for(name);
@@ -90,6 +94,7 @@ fn wanted_uses<'n>(
             }
         }
     }
+    wanted.sort_by_key(|it| it.1 == Uses::NONE);
     // A default folder that the source lacks must not draw apps away from the one that they have used.
     let rivals = own.into_iter().filter(|it| shown(it).has(taken));
     wanted.extend(rivals.map(|it| (it, shown(it).without(taken))));

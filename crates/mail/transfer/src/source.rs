@@ -35,6 +35,8 @@ pub struct Survey {
     /// Two may have the same name.
     pub folders: Vec<SourceFolder>,
     pub subscriptions: BTreeSet<String>,
+    /// The folders whose uses are just these, whatever their names suggest. Only Candor and its exports tell that.
+    pub stated_uses: BTreeMap<String, Uses>,
     /// What the source has and Candor does not keep.
     pub left_out: BTreeSet<Omission>,
     pub excluded: Excluded,

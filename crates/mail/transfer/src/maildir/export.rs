@@ -15,6 +15,7 @@ use candor_mail::{INBOX, Namespace};
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
+use super::uses::{self, SPECIAL_USES};
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
 use crate::pump::{listed_bytes, off_thread};
@@ -108,9 +109,17 @@ async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Re
         ..Outcome::default()
     };
     let namespace = &survey.namespace.clone().unwrap_or_default();
+    let mut stated_uses = String::new();
     for folder in &survey.folders {
-        let written = write_folder(source, folder, namespace, root, progress, &mut outcome).await;
+        let directory = directory_name(&folder.name, namespace, &mut outcome);
+        let stated = survey.stated_uses.get(&folder.name);
+        stated_uses.extend(stated.map(|&it| uses::spell(&directory, it)));
+        let path = root.join(directory);
+        let written = write_folder(source, folder, path, progress, &mut outcome).await;
         written.map_err(Error::in_folder(&folder.name))?;
+    }
+    if !stated_uses.is_empty() {
+        put(root, SPECIAL_USES, stated_uses)?;
     }
     put(
         root,
@@ -128,17 +137,14 @@ async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Re
 async fn write_folder(
     source: &mut impl Source,
     folder: &SourceFolder,
-    namespace: &Namespace,
-    root: &Path,
+    path: PathBuf,
     progress: &Progress,
     outcome: &mut Outcome,
 ) -> Result<()> {
     let listing = source.list(folder).await?;
     (outcome.digests).insert(folder.name.clone(), digest(&listing));
     outcome.left_out.extend(listing.left_out.iter().cloned());
-    let mut path = root.to_owned();
     if folder.name != INBOX {
-        path.push(directory_name(&folder.name, namespace, outcome));
         fs::create_dir(&path).map_err(Error::file(&path))?;
         put(&path, format::FOLDER_MARKER, "")?;
     }
@@ -169,6 +175,9 @@ async fn write_folder(
 
 /// A name that is too long for one keeps its start, and gets a digest of the whole.
 fn directory_name(name: &str, namespace: &Namespace, outcome: &mut Outcome) -> String {
+    if name == INBOX {
+        return String::new();
+    }
     let stored = |name: &str| format!(".{}", format::stored_name(name, ".", namespace));
     let fits = |name: &str| stored(name).len() <= MAX_FILE_NAME_BYTES;
     if fits(name) {

@@ -7,9 +7,12 @@ mod index_log;
 mod source;
 mod survey;
 mod uidls;
+mod uses;
 
 pub(crate) use directory::{Directory, is_stray_byte};
 pub use export::{Draft, add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;
 pub use uidls::{add_uidls, bring_uidls};
+pub(crate) use uses::not_told_by_names;
+pub use uses::parse_uses;

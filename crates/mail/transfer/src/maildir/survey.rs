@@ -11,6 +11,7 @@ use super::directory::Directory;
 use super::format::{self, FOLDER_MARKER, SUBSCRIPTIONS, UID_LIST};
 use super::index_log::INDEX_LOG;
 use super::source::{Folder, UNOPENED_VALIDITY};
+use super::uses::{SPECIAL_USES, parse_uses};
 use crate::fitting::fitted_name;
 use crate::source::MAX_NAMES;
 use crate::{Error, Excluded, Omitted, Result, SourceFolder, Survey};
@@ -101,6 +102,10 @@ pub(super) fn survey(
     survey.subscriptions = subscriptions.iter().map(|it| fitted_name(it)).collect();
     (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
     survey.tell_namesakes_apart();
+    let stated = root.read_text(SPECIAL_USES)?.unwrap_or_default();
+    let stated = parse_uses(&stated);
+    let uses_of = |it: &SourceFolder| Some((it.name.clone(), *stated.get(&it.source_name[..])?));
+    survey.stated_uses = survey.folders.iter().filter_map(uses_of).collect();
     survey.namespace = namespace;
     Ok(survey)
 }
