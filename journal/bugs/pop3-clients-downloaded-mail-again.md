@@ -7,6 +7,6 @@ Nothing noticed messages that the source's POP3 hides. And an export left the us
 
 **Fix.** The first two are read, the third makes the account `renumbered`, and an export writes every UIDL.
 
-**Cost.** 18 bytes a message in an export's list. Candor still has no `pop3_deleted_flag`.
+**Cost.** 18 bytes a message in an export's list. The third has [a fix of its own](pop3-offered-what-the-source-had-hidden.md).
 
 **Test.** `test_migration_uidls`.

@@ -31,7 +31,10 @@ pub fn run(input: &[u8]) {
         assert_eq!(session(&mail, look.as_bytes()), before);
     }
     let kept = uidls::decode(UidValidity(7), input).unwrap_or_default();
-    assert!(kept.values().all(|it| uidls::is_name(it)));
+    assert!(
+        kept.values()
+            .all(|it| uidls::is_name(it) || **it == *uidls::WITHHELD)
+    );
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

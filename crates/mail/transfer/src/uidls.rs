@@ -3,17 +3,17 @@
 //! POP3 tells no UIDs, and its order can be another. So a message whose name is not the usual one is found
 //! by its header, and among those with the same header by its place.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
-use candor_mail::{Answer, Change, INBOX, Query, UidValidity};
+use candor_mail::{Answer, Change, INBOX, Query, Uid, UidValidity};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{self, Kept};
+use candor_protocol::pop3::uidls::{self, Kept, WITHHELD, WITHHELD_LEVEL};
 
 use crate::imap::{Credentials, Server, Stream};
 use crate::lines::{Lines, refused};
 use crate::pump::take_batch;
 use crate::source::{MAX_LISTED_MESSAGES, find};
-use crate::{Account, Error, Omission, Omitted, Result};
+use crate::{Account, Error, Omission, Omitted, Result, Summary};
 
 /// Few enough to fit in the socket's buffer while the server is still sending.
 const COMMANDS_AT_ONCE: usize = 64;
@@ -158,15 +158,33 @@ impl Pop3Source {
     }
 }
 
+/// Whether some keyword is on all of the `unlisted` messages and on no other, as a `pop3_deleted_flag` is.
+fn is_told_by_a_keyword(all: &[Summary], unlisted: &BTreeSet<Uid>) -> bool {
+    let mut counts = HashMap::<_, [usize; 2]>::new();
+    for message in all {
+        let side = usize::from(unlisted.contains(&message.uid));
+        for keyword in &message.flags.keywords {
+            counts.entry(keyword.to_ascii_lowercase()).or_default()[side] += 1;
+        }
+    }
+    counts.values().any(|it| *it == [0, unlisted.len()])
+}
+
 impl<S: MailService> Account<S> {
     /// After a pass. A name that is kept already stays, though the source may no longer have its message.
     pub async fn keep_uidls(&self, source: &mut Pop3Source) -> Result<Vec<Omission>> {
         let inbox = self.origins(&[INBOX.into()]).await?.pop();
-        let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?.folder;
-        let (validity, mut inventory) = (inbox.uid_validity, self.inventory(inbox.id).await?);
+        let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?;
+        let (is_cut_over, inbox) = (
+            inbox.transfer.is_some_and(|it| it.is_cut_over),
+            inbox.folder,
+        );
+        let (validity, all) = (inbox.uid_validity, self.inventory(inbox.id).await?);
         let before = self.kept_uidls(validity).await?;
         let mut kept = before.clone();
-        kept.retain(|&uid, _| find(&inventory, uid).is_some());
+        kept.retain(|&uid, name| find(&all, uid).is_some() && (is_cut_over || **name != *WITHHELD));
+        let mut inventory = all.clone();
+        inventory.retain(|it| kept.get(&it.uid).is_none_or(|name| **name != *WITHHELD));
 
         let mut wanted = source.names().await?;
         let mut unclaimed =
@@ -184,7 +202,7 @@ impl<S: MailService> Account<S> {
         for (digest, name) in digests.into_iter().zip(wanted.into_values()) {
             by_header.entry(digest).or_default().push_back(name);
         }
-        let mut unnamed = inventory.len();
+        let mut unnamed = BTreeSet::from_iter(inventory.iter().map(|it| it.uid));
         let mut rest = &inventory[..];
         while missing > 0
             && let batch @ [_, ..] = take_batch(&mut rest)
@@ -201,9 +219,22 @@ impl<S: MailService> Account<S> {
                     .and_then(VecDeque::pop_front)
                 {
                     kept.insert(mail.summary.uid, name.into());
-                    (missing, unnamed) = (missing - 1, unnamed - 1);
+                    unnamed.remove(&mail.summary.uid);
+                    missing -= 1;
                 }
             }
+        }
+        // After the cut-over, POP3 may lack a message because the source is being purged.
+        if !is_cut_over
+            && missing == 0
+            && is_told_by_a_keyword(&all, &unnamed)
+            && matches!(
+                self.query(Query::Level).await?,
+                Answer::Level(WITHHELD_LEVEL..)
+            )
+        {
+            let withheld = std::mem::take(&mut unnamed).into_iter();
+            kept.extend(withheld.map(|uid| (uid, WITHHELD.into())));
         }
         if kept != before {
             // Names move only to earlier parts as messages go, so a pass that breaks off drops none.
@@ -212,13 +243,22 @@ impl<S: MailService> Account<S> {
         let what = format!(
             "the UIDLs of {missing} messages that POP3 lists and INBOX lacks. If they are new, run this again"
         );
+        let unnamed = unnamed.len();
         let unlisted = format!(
-            "the UIDLs of {unnamed} messages that INBOX has and POP3 does not list, as with \
-             pop3_deleted_flag. POP3 clients will download them from here"
+            "the UIDLs of {unnamed} messages that INBOX has and POP3 does not list. \
+             POP3 clients will download them from here"
         );
-        let missing = (missing > 0).then(|| Omitted::Content.of(what));
-        let unnamed = (unnamed > 0).then(|| Omitted::Identity.of(unlisted));
-        Ok(missing.into_iter().chain(unnamed).collect())
+        let withheld = kept.values().filter(|it| ***it == *WITHHELD).count();
+        let hidden = format!(
+            "for POP3 alone, {withheld} messages that INBOX has and POP3 does not list at the source, \
+             as with pop3_deleted_flag"
+        );
+        let omissions = [
+            (missing, Omitted::Content.of(what)),
+            (unnamed, Omitted::Identity.of(unlisted)),
+            (withheld, Omitted::Unwanted.of(hidden)),
+        ];
+        Ok((omissions.into_iter().filter(|it| it.0 > 0).map(|it| it.1)).collect())
     }
 
     pub(crate) async fn store_uidls(&self, validity: UidValidity, kept: &Kept) -> Result<()> {

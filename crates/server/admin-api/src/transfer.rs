@@ -37,22 +37,23 @@ pub(super) async fn call(
         let rule = format!("use the `candor` command of this node's release ({MEDIA_TYPE})");
         return Err(ApiError::BadRequest(rule));
     }
-    let operation = postcard::from_bytes(&body).ok().filter(is_for_transfers);
-    let operation =
-        operation.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
+    let call = postcard::from_bytes(&body).ok();
+    let call = call.and_then(|it| Some((terms_of(&it)?, it)));
+    let ((kind, least_level), operation) =
+        call.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
     if let Operation::Change(Change::GiveUp { folder, uid }) = &operation {
         tracing::warn!("asked to give up UID {} in {folder:?} of {address}", uid.0);
     }
     if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
-    if admin.host().level() < least_level(&operation) {
+    if admin.host().level() < least_level {
         return Err(ApiError::BadRequest(
             "run `candor upgrade finish` first".into(),
         ));
     }
     let mut notes = Extensions::new();
-    if let Some(kind) = kind_of(&operation) {
+    if let Some(kind) = kind {
         notes.insert(kind);
     }
     let name = address.parse()?;
@@ -69,73 +70,49 @@ pub(super) async fn call(
     Ok((notes, answer))
 }
 
-fn least_level(operation: &Operation) -> u64 {
-    match operation {
-        Operation::Query(Query::Uidls { .. }) | Operation::Change(Change::KeepUidls { .. }) => {
-            KEPT_UIDLS_LEVEL
-        }
-        Operation::Change(Change::Transfer {
-            step: Step::DestroyHidden(_),
-            ..
-        }) => candor_mail::DESTROY_HIDDEN_LEVEL,
-        _ => 0,
-    }
-}
-
-/// `None` for a change that is an order of its own, and so always leaves an event.
-fn kind_of(operation: &Operation) -> Option<TransferCall> {
-    match operation {
-        Operation::Query(_) => Some(TransferCall::Reading),
-        Operation::Change(Change::Transfer {
-            step: Step::Unhide(_) | Step::DestroyHidden(_),
-            ..
-        }) => None,
-        Operation::Change(
-            Change::Transfer { .. }
-            | Change::Upload { .. }
+/// `None` unless a transfer may make this call. Otherwise its kind, and the level that it needs.
+/// A change without a kind is an order of its own, and so always leaves an event.
+fn terms_of(operation: &Operation) -> Option<(Option<TransferCall>, u64)> {
+    let (reading, copying) = (Some(TransferCall::Reading), Some(TransferCall::Copying));
+    Some(match operation {
+        Operation::Query(query) => match query {
+            Query::Uidls { .. } => (reading, KEPT_UIDLS_LEVEL),
+            Query::Names { .. }
+            | Query::Origins { .. }
+            | Query::Inventory { .. }
+            | Query::Messages { .. }
+            | Query::Content { .. }
+            | Query::Quarantined
+            | Query::Scripts
+            | Query::Script { .. }
+            | Query::Outbox { .. }
+            | Query::OutboxContent { .. }
+            | Query::Namespace
+            | Query::Hidden { .. }
+            | Query::HiddenContent { .. }
+            | Query::Level
+            | Query::Salvage(_) => (reading, 0),
+            _ => return None,
+        },
+        Operation::Change(Change::Transfer { step, .. }) => match step {
+            Step::DestroyHidden(_) => (None, candor_mail::DESTROY_HIDDEN_LEVEL),
+            Step::Unhide(_) => (None, 0),
+            _ => (copying, 0),
+        },
+        Operation::Change(change) => match change {
+            Change::KeepUidls { .. } => (copying, KEPT_UIDLS_LEVEL),
+            Change::Upload { .. }
             | Change::EditScripts(_)
-            | Change::KeepUidls { .. }
             | Change::Subscribe { .. }
             | Change::Unsubscribe { .. }
-            | Change::SetUses { .. },
-        ) => Some(TransferCall::Copying),
-        Operation::Change(_) => None,
-    }
-}
-
-fn is_for_transfers(operation: &Operation) -> bool {
-    matches!(
-        operation,
-        Operation::Query(
-            Query::Names { .. }
-                | Query::Origins { .. }
-                | Query::Inventory { .. }
-                | Query::Messages { .. }
-                | Query::Content { .. }
-                | Query::Quarantined
-                | Query::Scripts
-                | Query::Script { .. }
-                | Query::Uidls { .. }
-                | Query::Outbox { .. }
-                | Query::OutboxContent { .. }
-                | Query::Namespace
-                | Query::Hidden { .. }
-                | Query::HiddenContent { .. }
-                | Query::Salvage(_)
-        ) | Operation::Change(
-            Change::Transfer { .. }
-                | Change::Upload { .. }
-                | Change::EditScripts(_)
-                | Change::KeepUidls { .. }
-                | Change::Subscribe { .. }
-                | Change::Unsubscribe { .. }
-                | Change::SetUses { .. }
-                | Change::SetNamespace(_)
-                | Change::GiveUp { .. }
-                | Change::GiveUpRedirect { .. }
-                | Change::GiveUpHidden(_)
-        )
-    )
+            | Change::SetUses { .. } => (copying, 0),
+            Change::SetNamespace(_)
+            | Change::GiveUp { .. }
+            | Change::GiveUpRedirect { .. }
+            | Change::GiveUpHidden(_) => (None, 0),
+            _ => return None,
+        },
+    })
 }
 
 pub(super) async fn set_uses(

@@ -89,8 +89,7 @@ impl<S: MailService> Parts<S> {
                 let unused = folders.iter().filter(|it| it.uses == Uses::NONE);
                 for folder in unused.filter(|it| can_expire(Uses::usual_for(&it.name))) {
                     let what = format!("{:?} has no special use, despite its name", folder.name);
-                    let advice = ". After a migration into Candor its mail may expire, unless `candor user special-use` gives it `none`";
-                    note(Fate::Elsewhere, what + advice);
+                    note(Fate::Elsewhere, what);
                 }
             }
             AccountPart::Outbox => {
@@ -100,8 +99,9 @@ impl<S: MailService> Parts<S> {
                 }
             }
             AccountPart::Uidls => {
-                if self.may_have_uidls {
-                    add_uidls(draft, &self.account).await?;
+                if self.may_have_uidls && add_uidls(draft, &self.account).await? {
+                    let what = "Dovecot must have the pop3_deleted_flag of the server that this account came from";
+                    note(Fate::Elsewhere, what.into());
                 }
             }
             AccountPart::Scripts => {

@@ -7,7 +7,7 @@ use candor_mail::{ModSeq, Operation, Packed, Query, Refusal, Request, Uid, UidSe
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::room::Seat;
-use super::uidls::{self, KEPT_UIDLS_LEVEL, Kept};
+use super::uidls::{self, KEPT_UIDLS_LEVEL, Kept, WITHHELD};
 use crate::MailService;
 
 /// What a kept name takes beside its text.
@@ -64,14 +64,24 @@ impl<S: MailService> Maildrop<S> {
             .claim(uids.len() as usize * size_of::<Listed>())
             .await?;
         this.listed.reserve_exact(uids.len() as usize);
+        let mut with_keywords = UidSet::new();
         while !uids.is_empty() {
             let (messages, next) = this.messages(uids.clone(), 0).await?;
+            let marked = messages.iter().filter(|it| !it.flags.keywords.is_empty());
+            with_keywords.extend(marked.map(|it| it.uid.0));
             this.listed.extend(messages.iter().map(|it| Listed {
                 uid: it.uid,
                 bytes: it.bytes as u32,
                 is_seen: it.flags.has(Flags::SEEN),
             }));
             uids.remove_range(..next.map_or(u32::MAX, |it| it.0));
+        }
+        if !with_keywords.is_empty() {
+            this.read_kept_uidls().await?;
+        }
+        if let Some(kept) = &this.kept {
+            let is_withheld = |uid| kept.get(&uid).is_some_and(|it| **it == *WITHHELD);
+            (this.listed).retain(|it| !(with_keywords.contains(it.uid.0) && is_withheld(it.uid)));
         }
         Ok(this)
     }
@@ -131,8 +141,8 @@ impl<S: MailService> Maildrop<S> {
 
     pub fn put_uidl(&self, uid: Uid, out: &mut Vec<u8>) {
         match self.kept.as_ref().and_then(|it| it.get(&uid)) {
-            Some(name) => out.extend(name.as_bytes()),
-            None => out.extend(uidls::usual(self.validity, uid)),
+            Some(name) if **name != *WITHHELD => out.extend(name.as_bytes()),
+            _ => out.extend(uidls::usual(self.validity, uid)),
         }
     }
 

@@ -6,6 +6,7 @@
 //! ```text
 //! 1 <UIDVALIDITY of INBOX>     the version first
 //! <UID> <name>                 a line for each message
+//! <UID> <nothing>              from level 5 on, for one that the source's POP3 did not offer
 //! ```
 
 use std::collections::BTreeMap;
@@ -14,6 +15,10 @@ use bytes::Bytes;
 use candor_mail::{MAX_UIDL_PART_BYTES, Uid, UidValidity};
 
 pub const KEPT_UIDLS_LEVEL: u64 = 4;
+pub const WITHHELD_LEVEL: u64 = 5;
+/// In place of a name: a POP3 client had deleted the message, and the source had only given it a keyword.
+/// It is not offered for as long as it has any keyword.
+pub const WITHHELD: &str = "";
 /// RFC 1939 allows 70, but Dovecot can be set to use a file's whole name.
 const MAX_NAME_BYTES: usize = 255;
 const NAMES_PER_PART: usize = MAX_UIDL_PART_BYTES / (MAX_NAME_BYTES + 16);
@@ -44,7 +49,9 @@ pub fn decode(validity: UidValidity, part: &[u8]) -> Option<Kept> {
         return Some(Kept::new());
     }
     let entry = |line: &str| {
-        let (uid, name) = line.split_once(' ').filter(|it| is_name(it.1))?;
+        let (uid, name) = line
+            .split_once(' ')
+            .filter(|it| is_name(it.1) || it.1 == WITHHELD)?;
         Some((Uid(uid.parse().ok()?), name.into()))
     };
     lines.map(entry).collect()

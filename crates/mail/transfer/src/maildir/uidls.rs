@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use candor_mail::{INBOX, Refusal, Uid};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::usual;
+use candor_protocol::pop3::uidls::{WITHHELD, usual};
 
 use super::format::{UID_LIST, parse_uidls};
 use super::survey::survey;
@@ -56,8 +56,8 @@ fn list_of_inbox(root: &Directory) -> Result<Option<String>> {
 }
 
 /// Writes down the UIDL that each message of INBOX has here. Dovecot prefers those to its own format,
-/// which may be another than the usual one.
-pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Result<()> {
+/// which may be another than the usual one. Returns whether POP3 is told to withhold any message.
+pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Result<bool> {
     let (path, next) = (
         draft.path().join(UID_LIST),
         draft.path().join("tmp").join(UID_LIST),
@@ -69,11 +69,13 @@ pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Re
         let (uid, name) = line.split_once(" :")?;
         let uid = Uid(uid.parse().ok()?);
         let usual = usual(validity, uid);
-        let uidl = kept.get(&uid).map_or(&usual[..], |it| it.as_bytes());
+        let own = kept.get(&uid).filter(|it| ***it != *WITHHELD);
+        let uidl = own.map_or(&usual[..], |it| it.as_bytes());
         Some(format!("{} P{} :{name}", uid.0, str::from_utf8(uidl).ok()?))
     };
     let lines = text.split_inclusive('\n');
     let text = String::from_iter(lines.map(|it| with_uidl(it).unwrap_or_else(|| it.into())));
     // A salvage goes on if this fails, so the list must stay whole.
-    (fs::write(&next, text).and_then(|()| fs::rename(&next, &path))).map_err(Error::file(&path))
+    (fs::write(&next, text).and_then(|()| fs::rename(&next, &path))).map_err(Error::file(&path))?;
+    Ok(kept.values().any(|it| **it == *WITHHELD))
 }
