@@ -1,7 +1,6 @@
 """A POP3 client knows its mail again after a move either way, or the report says that it will not."""
 
 import contextlib
-import unittest
 
 import test_migration_reports
 from harness import mail
@@ -38,15 +37,30 @@ class Uidls(test_migration_reports.Moving):
         dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
         for flags in ("(Popped)", "()"):
             dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
-        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "renumbered"))
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
         self.assertIn("1 messages that INBOX has and POP3 does not list", self.report["left_out"][0])
 
-    @unittest.expectedFailure
     def test_mail_that_the_sources_pop3_hides_is_not_offered_again(self):
         dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
-        dovecot.imap(USER).ok("APPEND INBOX (Popped)", mail.message("deleted"))
+        for flags in ("(Popped Work)", "(Work)", "(Popped)"):
+            dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
+        self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}", "--final")
+        [offered] = uidls(dovecot.pop3)
+        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+
+        # After the cut-over, what the source hides is no longer hidden here.
+        old = dovecot.imap(USER)
+        for command in ("SELECT INBOX", "STORE 2 +FLAGS (Popped Other)"):
+            old.ok(command)
         self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}")
-        self.assertEqual(uidls(self.node.entry["pop3"]), [])
+        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+        self.assertIn("POP3 clients will download them", str(self.report["left_out"]))
+        self.assertIn("pop3_deleted_flag", self.cluster.command("user export", USER, self.folder / "out").stdout)
+
+        here = self.node.imap(USER)
+        for command in ("SELECT INBOX", "STORE 3 -FLAGS (Popped)"):
+            here.ok(command)
+        self.assertEqual([int(it[:8], 16) for it in uidls(self.node.entry["pop3"])], [2, 3])
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):
