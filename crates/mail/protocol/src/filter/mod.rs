@@ -7,6 +7,7 @@
 //! | the relay is down, or puts a redirect off | waits in the account's `outbox` |
 //! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
 
+mod attempt;
 mod compiled;
 mod duplicates;
 mod including;
@@ -36,7 +37,7 @@ pub use candor_sieve::{Script, SpamScale};
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
 use duplicates::Duplicates;
-pub use outbox::retry_redirects;
+pub use outbox::Retries;
 pub use relay::Relay;
 use sending::Sender;
 pub use transcript::Memory;

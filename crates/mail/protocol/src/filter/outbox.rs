@@ -6,36 +6,82 @@
 //! | refuses it, or fails at a try after five days | leaves it, and INBOX gets a notice |
 //! | fails sooner | waits for its next try, which was set before this one |
 
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
 use candor_mail::{
     Address, Answer, Change, DueRedirect, Flags, InternalDate, NewMessage, Operation, OutboxStep,
     Query, Redirect, Refusal,
 };
 use candor_mime::{Scanner, decode_header, fields, format_date};
-use futures_util::stream::{self, StreamExt};
-use tokio::sync::OwnedSemaphorePermit;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::relay::Failure;
 use super::sending::{DAY_SECONDS, Occasion, REDIRECT_KEPT_SECONDS, redirect_once};
 use super::{Memory, Settings};
+use crate::imap::per_account::PerAccount;
 use crate::{MailService, pace};
 
 /// As long as mail servers usually go on trying.
 const GIVE_UP_AFTER_DAYS: u64 = 5;
 /// The relay's other connections are left to deliveries.
-const MAX_TRIES_AT_ONCE: usize = 8;
+const MAX_TRIES_AT_ONCE: usize = 16;
+/// So that mail on which the relay hangs holds up no other account's.
+const MAX_TRIES_OF_ACCOUNT: usize = 2;
+/// Under way, or waiting for their turn.
+const MAX_BEGUN: usize = 4096;
+/// After an error of the database. The redirect is in a mailbox that takes no change just now.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// Of each field that a notice quotes. A line then stays within the 998 bytes that mail allows.
 const MAX_QUOTED_CHARACTERS: usize = 200;
 
-/// After an error some are still due, or will be again.
-pub async fn retry_redirects(
-    service: &impl MailService,
-    settings: &Settings,
-    due: &[DueRedirect],
-) -> Result<(), Refusal> {
-    let tries = Vec::from_iter(due.iter().map(|due| retry(service, settings, due)));
-    let results = stream::iter(tries).buffer_unordered(MAX_TRIES_AT_ONCE);
-    results.collect::<Vec<_>>().await.into_iter().collect()
+/// The tries that a node has begun.
+pub struct Retries<S> {
+    service: S,
+    settings: Settings,
+    begun: Mutex<HashSet<(Address, [u8; 16])>>,
+    places: Arc<Semaphore>,
+    turns: Semaphore,
+    turns_of_accounts: PerAccount<Semaphore>,
+}
+
+impl<S: MailService> Retries<S> {
+    pub fn new(service: S, settings: Settings) -> Arc<Self> {
+        Arc::new(Self {
+            service,
+            settings,
+            begun: Mutex::default(),
+            places: Semaphore::new(MAX_BEGUN).into(),
+            turns: Semaphore::new(MAX_TRIES_AT_ONCE),
+            turns_of_accounts: PerAccount::default(),
+        })
+    }
+
+    /// The try goes on alone. Nothing happens if the redirect's last one has not ended.
+    pub async fn begin(self: &Arc<Self>, due: DueRedirect) {
+        let key = (due.account.clone(), due.id.0);
+        if !self.begun.lock().insert(key.clone()) {
+            return;
+        }
+        let (place, retries) = (self.places.clone().acquire_owned().await, self.clone());
+        tokio::spawn(async move {
+            if retries.in_turn(&due).await.is_err() {
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            retries.begun.lock().remove(&key);
+            drop(place);
+        });
+    }
+
+    async fn in_turn(&self, due: &DueRedirect) -> Result<(), Refusal> {
+        let new = || Semaphore::new(MAX_TRIES_OF_ACCOUNT);
+        let of_account = self.turns_of_accounts.get_or_make(&due.account, new);
+        let _turns = (of_account.acquire().await, self.turns.acquire().await);
+        Box::pin(retry(&self.service, &self.settings, due)).await
+    }
 }
 
 async fn retry(
@@ -81,6 +127,7 @@ async fn retry(
     };
     let step = match sent {
         Ok(()) => OutboxStep::Remove,
+        Err(Failure::UnderWay) => return Ok(()),
         Err(failure)
             if matches!(failure, Failure::Refused(_))
                 || waited >= GIVE_UP_AFTER_DAYS * DAY_SECONDS =>

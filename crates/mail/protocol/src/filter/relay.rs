@@ -1,23 +1,28 @@
 //! Hands one message to the site's SMTP relay (RFC 5321), which must trust this node by its address.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use candor_dial::Destination;
+use futures_util::TryFutureExt;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use super::responses::LateResponses;
 use crate::alarm::within;
 use crate::pace;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For all that comes before the final dot, and again for the reply to that.
-const STAGE_TIMEOUT: Duration = Duration::from_secs(30);
-/// For the reply to the final dot, if no mail server waits meanwhile (RFC 5321, section 4.5.3.2.6).
-const PATIENT_END_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+/// For all that comes before the final dot. A delivery waits as long again for the reply to that.
+pub(super) const STAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the reply to the final dot (RFC 5321, section 4.5.3.2.6). To give up sooner sends the message twice.
+const END_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+/// So many first tries may wait beyond [`STAGE_TIMEOUT`]. The other connections are needed for new mail.
+const MAX_OVERDUE: usize = 16;
 const MAX_REPLY_BYTES: u64 = 16 << 10;
 const WRITTEN_AT_ONCE_BYTES: usize = 32 << 10;
 
@@ -28,7 +33,8 @@ pub struct Relay {
     /// This node's.
     pub hostname: String,
     connections: Arc<Semaphore>,
-    end_timeout: Duration,
+    /// Absent if every sending may wait that long.
+    overdue: Option<Arc<Semaphore>>,
     pub(super) late_responses: LateResponses,
 }
 
@@ -50,6 +56,15 @@ pub(super) enum Failure {
     /// The relay may have taken the message.
     #[error("no reply came to the end of the message: {0}")]
     Unanswered(io::Error),
+    #[error("the relay is still busy with it")]
+    UnderWay,
+}
+
+/// The relay has all of a letter but its final dot.
+pub(super) struct Offered {
+    connection: Connection,
+    overdue: Option<Arc<Semaphore>>,
+    _place: OwnedSemaphorePermit,
 }
 
 struct Connection(BufReader<TcpStream>);
@@ -64,21 +79,21 @@ impl Relay {
             hostname,
             connections: Semaphore::new(Self::MAX_CONNECTIONS).into(),
             late_responses: LateResponses::default(),
-            end_timeout: STAGE_TIMEOUT,
+            overdue: Some(Semaphore::new(MAX_OVERDUE).into()),
         }
     }
 
-    /// The same relay, with all the time that it may need to take a message. To give up sooner sends it twice.
+    /// The same relay, for a caller that has its own bound on connections.
     pub(super) fn patient(&self) -> Self {
         Self {
-            end_timeout: PATIENT_END_TIMEOUT,
+            overdue: None,
             ..self.clone()
         }
     }
 
-    pub(super) async fn send(&self, letter: &Letter<'_>) -> Result<(), Failure> {
-        let place = async { self.connections.acquire().await.map_err(io::Error::other) };
-        let _place = within(CONNECT_TIMEOUT, place).await?;
+    pub(super) async fn offer(&self, letter: &Letter<'_>) -> Result<Offered, Failure> {
+        let place = self.connections.clone().acquire_owned();
+        let _place = within(CONNECT_TIMEOUT, place.map_err(io::Error::other)).await?;
         let relay = Destination::new(self.address.clone());
         let stream = within(CONNECT_TIMEOUT, relay.connect()).await?;
         stream.set_nodelay(true)?;
@@ -87,8 +102,27 @@ impl Relay {
             Ok(connection.offer(&self.hostname, letter).await)
         })
         .await??;
-        let end = within(self.end_timeout, connection.ask(".\r\n")).await;
-        _ = connection.0.get_ref().try_write(b"QUIT\r\n");
+        Ok(Offered {
+            connection,
+            overdue: self.overdue.clone(),
+            _place,
+        })
+    }
+}
+
+impl Offered {
+    pub async fn end(mut self) -> Result<(), Failure> {
+        let end = {
+            let mut reply = pin!(within(END_TIMEOUT, self.connection.ask(".\r\n")));
+            match timeout(STAGE_TIMEOUT, &mut reply).await {
+                Ok(end) => end,
+                Err(elapsed) => match self.overdue.map(Semaphore::try_acquire_owned).transpose() {
+                    Ok(_place) => reply.await,
+                    Err(_) => Err(elapsed.into()),
+                },
+            }
+        };
+        _ = self.connection.0.get_ref().try_write(b"QUIT\r\n");
         expect(250, end.map_err(Failure::Unanswered)?.0)
     }
 }
@@ -199,7 +233,7 @@ mod tests {
             to: "a@b",
             parts: Vec::new(),
         };
-        let sendings = join_all((0..=Relay::MAX_CONNECTIONS).map(|_| relay.send(&letter)));
+        let sendings = join_all((0..=Relay::MAX_CONNECTIONS).map(|_| relay.offer(&letter)));
         let count = async {
             let mut open = Vec::new();
             while open.len() < Relay::MAX_CONNECTIONS {

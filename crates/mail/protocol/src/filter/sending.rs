@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use candor_mail::{
-    Address, Answer, Change, Operation, Redirect, Refusal, Sending, SendingId, SendingStep,
-};
+use candor_mail::{Address, Redirect, Refusal, SendingId, SendingStep};
 use candor_sieve::{Outcome, Response};
-use tokio::time::Instant;
+use tokio::time::timeout;
 
-use super::relay::{Failure, Letter};
+use super::attempt::Attempt;
+use super::relay::{Failure, Letter, STAGE_TIMEOUT};
 use super::{Content, Filtering, Relay};
 use crate::{MailService, pace};
 
@@ -20,9 +19,6 @@ pub(super) const DAY_SECONDS: u64 = 24 * 60 * 60;
 pub(super) const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
 /// A response that takes the relay longer goes on alone, as do all others meanwhile.
 const RESPONSE_WAIT: Duration = Duration::from_secs(2);
-/// A sending in doubt may be under way, for another address of the account. It gets this long to end.
-const OTHER_SENDING_TIMEOUT: Duration = Duration::from_secs(10);
-const OTHER_SENDING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
 const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
 
@@ -134,39 +130,37 @@ impl<S: MailService> Sender<'_, S> {
             unix_seconds,
             kept_seconds: response.seconds,
         };
-        let Some(is_in_doubt) = begin(self.service, account, id, step).await? else {
+        let Some(attempt) = Attempt::begin(self.service, self.relay, account, id, step).await?
+        else {
             return Ok(());
         };
-        let mark = if is_in_doubt { REPEAT_FIELD } else { "" };
-        let text = [mark, &fields, &response.message].concat();
-        let (relay, to) = (self.relay.clone(), response.to.clone());
-        let (service, owner) = (self.service.clone(), account.clone());
+        let mark = if attempt.is_in_doubt {
+            REPEAT_FIELD
+        } else {
+            ""
+        };
+        let (text, to) = (
+            [mark, &fields, &response.message].concat(),
+            response.to.clone(),
+        );
         let mut sending = Box::pin(async move {
-            if is_in_doubt {
-                if ends_elsewhere(&service, &owner, id, step).await {
-                    return Ok(());
-                }
-                warn_of_repeat(&owner);
+            if attempt.ends_elsewhere().await || attempt.is_under_way_elsewhere().await {
+                return;
             }
-            let (from, parts) = ("", vec![text.as_bytes()]);
-            relay
-                .send(&Letter {
-                    from,
-                    to: &to,
-                    parts,
-                })
-                .await
+            let letter = Letter {
+                from: "",
+                to: &to,
+                parts: vec![text.as_bytes()],
+            };
+            let offered = attempt.offer(&letter).await;
+            _ = attempt.end(offered).await;
         });
-        if late.is_empty()
-            && let Ok(sent) = tokio::time::timeout(RESPONSE_WAIT, &mut sending).await
-        {
-            conclude(self.service, self.relay, account, id, is_in_doubt, &sent).await;
+        if late.is_empty() && timeout(RESPONSE_WAIT, &mut sending).await.is_ok() {
             return Ok(());
         }
-        let (service, relay, account) = (self.service.clone(), self.relay.clone(), account.clone());
-        let late = late.add(&account, id);
+        let late = late.add(account, id);
         tokio::spawn(async move {
-            conclude(&service, &relay, &account, id, is_in_doubt, &sending.await).await;
+            sending.await;
             drop(late);
         });
         Ok(())
@@ -199,26 +193,19 @@ pub(super) async fn redirect_once(
         unix_seconds,
         kept_seconds: REDIRECT_KEPT_SECONDS,
     };
-    let Some(is_in_doubt) = begin(service, account, id, step).await? else {
+    let Some(attempt) = Attempt::begin(service, relay, account, id, step).await? else {
         return Ok(Ok(()));
     };
-    if is_in_doubt
-        && occasion == Occasion::Delivery
-        && ends_elsewhere(service, account, id, step).await
-    {
+    if occasion == Occasion::Delivery && attempt.ends_elsewhere().await {
         return Ok(Ok(()));
     }
-    if is_in_doubt {
-        warn_of_repeat(account);
+    if attempt.is_under_way_elsewhere().await {
+        return Ok(Err(Failure::UnderWay));
     }
-    let mark = if is_in_doubt
-        || occasion
-            == (Occasion::Retry {
-                may_lack_note: true,
-            }) {
-        REPEAT_FIELD
-    } else {
-        ""
+    let may_lack_note = matches!(occasion, Occasion::Retry { may_lack_note } if may_lack_note);
+    let mark = match attempt.is_in_doubt || may_lack_note {
+        true => REPEAT_FIELD,
+        false => "",
     };
     // Only the last server of a message's way adds Return-Path, which is the trace's first line.
     let start = start
@@ -230,64 +217,15 @@ pub(super) async fn redirect_once(
         to: &redirect.to,
         parts: vec![mark.as_bytes(), start, rest],
     };
-    let sent = relay.send(&letter).await;
-    conclude(service, relay, account, id, is_in_doubt, &sent).await;
-    Ok(sent)
-}
-
-/// Says whether it may have been sent before. `None` if it is not to be sent.
-async fn begin(
-    service: &impl MailService,
-    account: &Address,
-    id: SendingId,
-    step: SendingStep,
-) -> Result<Option<bool>, Refusal> {
-    let change = Operation::Change(Change::NoteSending { id, step });
-    Ok(match service.ask(account, change).await? {
-        Answer::Sending(Sending::Needless) => None,
-        answer => Some(answer != Answer::Sending(Sending::New)),
-    })
-}
-
-/// Whether a sending in doubt turns out to have been made. A note does not say if its sender lives.
-async fn ends_elsewhere(
-    service: &impl MailService,
-    account: &Address,
-    id: SendingId,
-    step: SendingStep,
-) -> bool {
-    let deadline = Instant::now() + OTHER_SENDING_TIMEOUT;
-    while Instant::now() < deadline {
-        tokio::time::sleep(OTHER_SENDING_POLL_INTERVAL).await;
-        if begin(service, account, id, step).await == Ok(None) {
-            return true;
-        }
+    let offered = attempt.offer(&letter).await;
+    let mut ending = Box::pin(attempt.end(offered));
+    if occasion != Occasion::Delivery {
+        return Ok(ending.await);
     }
-    false
-}
-
-fn warn_of_repeat(account: &Address) {
-    tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
-}
-
-/// A note that is not saved leaves the sending in doubt, which is safe.
-async fn conclude(
-    service: &impl MailService,
-    relay: &Relay,
-    account: &Address,
-    id: SendingId,
-    was_in_doubt: bool,
-    sent: &Result<(), Failure>,
-) {
-    if let Err(failure) = sent {
-        tracing::warn!(%account, relay = relay.address, %failure, "a script's mail was not sent");
-    }
-    let step = match sent {
-        Ok(()) => SendingStep::Finish,
-        Err(Failure::Unanswered(_)) => return,
-        Err(_) if was_in_doubt => return,
-        Err(_) => SendingStep::Withdraw,
-    };
-    let change = Operation::Change(Change::NoteSending { id, step });
-    _ = service.ask(account, change).await;
+    let sent = timeout(STAGE_TIMEOUT, &mut ending).await;
+    // It goes on alone. The outbox gets the redirect too, and will find out how this ended.
+    Ok(sent.unwrap_or_else(|_| {
+        tokio::spawn(ending);
+        Err(Failure::UnderWay)
+    }))
 }
