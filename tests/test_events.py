@@ -41,6 +41,21 @@ class Events(ClusterCase):
     def await_answers(self):
         wait_until(lambda: not any(history(it, ANN)["unanswered"] for it in self.nodes), "all nodes to answer")
 
+    def test_mail_that_is_put_off_because_its_folder_has_gone_is_not_called_refused(self):
+        node = self.nodes[0]
+        config = Path(node.entry["config"])
+        config.write_text(config.read_text().replace("detail_folders = false", "detail_folders = true"))
+        restart(node)
+        self.cluster.wait_healthy()
+        owner, lmtp = node.imap(ANN), node.lmtp()
+        owner.ok("CREATE lists")
+        lmtp.begin(ANN.replace("@", "+lists@"))
+        owner.ok("DELETE lists")
+        lmtp.send(letter("late") + b".\r\n")
+        self.assertEqual(lmtp.reply()[0], 451)
+        events = wait_until(lambda: history(node, ANN, event="delivery")["events"], "the event")
+        self.assertEqual(fields(events, "outcome"), [("try_again",)])
+
     def test_a_delivery_can_be_followed_from_its_250_to_its_folders(self):
         first, second, third = self.nodes
         lmtp = first.lmtp()

@@ -62,6 +62,12 @@ impl Fate {
             Self::Refused(refusal) => (outcome_of(refusal), Some(refusal.to_string())),
             Self::TooBig => (Outcome::Refused, Some("the message is too big".into())),
         };
+        let is_put_off = outcome == Outcome::Refused && self.reply(id).starts_with('4');
+        let outcome = if is_put_off {
+            Outcome::TryAgain
+        } else {
+            outcome
+        };
         timings::note(Operation::Delivery, outcome, arrival.took);
         let (saved, redirects) = match self {
             Self::Accepted(places, Some(remarks)) => (&places[..], &remarks.redirected_to[..]),
