@@ -7,6 +7,7 @@ from harness import mail, races
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.pop3 import Pop3
+from harness.system import in_parallel
 
 USER = address(0)
 
@@ -28,6 +29,27 @@ class RacingSessions(ClusterCase):
 
     def test_they_do_so_too_when_the_news_takes_several_calls(self):
         self.check(races.race(self.nodes, USER, commands=20, keywords=races.LONG_KEYWORDS))
+
+    def test_a_search_is_answered_while_others_keep_changing_flags(self):
+        sessions = [node.imap(USER) for node in 3 * self.nodes]
+        reader, writers = sessions[0], sessions[3:]
+        reader.ok("APPEND INBOX", mail.message("one"))
+        for session in sessions:
+            session.ok("SELECT INBOX")
+        reader.ok(f"STORE 1 FLAGS ({races.LONG_KEYWORDS})")
+        for _ in range(6):
+            reader.ok("COPY 1:* INBOX")
+        end = time.monotonic() + 8
+
+        def work(session):
+            while time.monotonic() < end:
+                if session not in writers:
+                    self.assertEqual(len(session.ok("UID SEARCH ALL").parsed("SEARCH")[0][1:]), 64)
+                    continue
+                for sign in "+-":
+                    session.ok(f"UID STORE 1:* {sign}FLAGS.SILENT (w{writers.index(session)})")
+
+        in_parallel(work, sessions)
 
     def test_flags_that_a_silent_store_replaces_are_not_the_last_that_it_reports(self):
         first, second = (node.imap(USER) for node in self.nodes[:2])

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from .history import Violation
 from .imap import Reply, numbers_in
-from .system import in_parallel, wait_until
+from .system import in_parallel
 
 MESSAGES = 64
 LONG_KEYWORDS = " ".join(f"long{number}".ljust(200, "x") for number in range(30))
@@ -40,8 +40,7 @@ class RacingSession:
         return self.steps[-1].reply
 
     def uids(self):
-        # A search is told to try again if flags change faster than their news is read.
-        [found] = wait_until(lambda: self.run("search", "UID SEARCH ALL").parsed("SEARCH"), "a search to succeed")
+        [found] = self.run("search", "UID SEARCH ALL").parsed("SEARCH")
         return [int(uid) for uid in found[1:]]
 
     def store_silently(self):

@@ -50,19 +50,21 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
         }
     }
 
-    /// Like [`Self::query`], but the view is left exactly as the folder was for the answer.
+    /// Like [`Self::query`], but it first reads the news that does not fit one reply. The view then has
+    /// just the messages that the folder had for the answer. If others keep changing flags, some of
+    /// that news is left for the end of the command, as after any later query.
     pub async fn settled_query(
         &mut self,
         mut query: impl FnMut(&View) -> Query,
     ) -> Result<Answer, Failure> {
-        for _ in 0..MAX_SETTLING_TRIES {
+        for _ in 1..MAX_SETTLING_TRIES {
             let answer = self.query(query(self.view)).await?;
             if !self.view.is_behind() {
                 return Ok(answer);
             }
             self.catch_up().await?;
         }
-        Err(Refusal::Unavailable.into())
+        self.query(query(self.view)).await
     }
 
     /// Changes the selected folder, and takes in its news.
