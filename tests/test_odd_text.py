@@ -2,7 +2,6 @@
 
 import base64
 import quopri
-import unittest
 
 from harness.case import ClusterCase
 from harness.cluster import address
@@ -16,12 +15,22 @@ INNER = (
     + b"\r\n--in--\r\n"
 )
 ATTACHED = b"MIME-Version: 1.0\r\nContent-Type: message/global\r\nContent-Transfer-Encoding: %s\r\n\r\n%s"
+# Deeper than a stored structure goes.
+NESTED = b"".join(
+    b"MIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=%03d\r\n\r\n--%03d\r\n" % (n, n) for n in range(120)
+)
 IN_ATTACHED = [("BODY", "später"), ("TEXT", "Subject: enclosed")]
 # A message, what it has, and what it lacks.
 CASES = [
     ("\r\nha\u0302\u0323u GRO\u1e9e".encode(), [("BODY", "h\u1eadu"), ("BODY", "groß")], [("BODY", "hau")]),
     (ATTACHED % (b"base64", base64.encodebytes(INNER)), IN_ATTACHED, [("BODY", "picture"), ("BODY", "enclosed")]),
     (ATTACHED % (b"quoted-printable", quopri.encodestring(INNER)), IN_ATTACHED, []),
+    (NESTED + ATTACHED % (b"quoted-printable", quopri.encodestring(INNER)), IN_ATTACHED, []),
+    (
+        b"MIME-Version: 1.0\r\nContent-Type: text/plain; charset=euc-jp\r\n\r\n" + "9\u301c5 \u22123".encode("euc-jp"),
+        [("BODY", "9\u301c5"), ("BODY", "9\uff5e5"), ("BODY", "\u22123")],
+        [],
+    ),
     (
         b'To: team:;\r\nCc: a@x.test\r\nBcc: b@x.test, c@x.test\r\n'
         b'From: "Eva\r\n\tLind" <e@x.test>\r\nX-Id:7\tb\r\n\r\n',
@@ -55,9 +64,9 @@ class OddText(ClusterCase):
             for nameless in (b"c@x.test", b"<c@x.test>"):
                 self.assert_found_as_written(named + b", " + nameless)
 
-    @unittest.expectedFailure
     def test_a_list_of_addresses_that_keeps_to_no_style_is_found(self):
-        self.assert_found_as_written(b"<a@x.test>, b@x.test")
+        for addresses in (b"<a@x.test>, b@x.test", b'"Eva"<e@x.test>,b@x.test', b"e@x.test (Eva)", b"Eva  <e@x.test>"):
+            self.assert_found_as_written(addresses)
 
     def test_a_preview_has_no_markup(self):
         html = b"MIME-Version: 1.0\r\nContent-Type: text/html\r\n\r\n<title/><img alt='a > b' src=x>Good morning"

@@ -24,7 +24,9 @@ pub fn fold_into(folded: &mut String, mut text: &str) {
         let other;
         (other, text) = rest.split_at(end.unwrap_or(rest.len()));
         for character in other.chars() {
-            decompose_compatible(character, |part| push_in_order(folded, capital(part)));
+            decompose_compatible(as_in_windows(character), |part| {
+                push_in_order(folded, capital(part))
+            });
         }
     }
 }
@@ -33,6 +35,17 @@ pub fn fold(text: &str) -> String {
     let mut folded = String::with_capacity(text.len());
     fold_into(&mut folded, text);
     folded
+}
+
+/// Four Japanese characters have two codes each. Mail is decoded to those of Windows, and Macs type the others.
+fn as_in_windows(character: char) -> char {
+    match character {
+        '\u{301c}' => '\u{ff5e}',
+        '\u{2212}' => '\u{ff0d}',
+        '\u{2016}' => '\u{2225}',
+        '\u{2014}' => '\u{2015}',
+        other => other,
+    }
 }
 
 /// Combining marks go in their canonical order, in whichever they were written.

@@ -110,6 +110,13 @@ impl Content {
         self.media_type.eq_ignore_ascii_case(media_type.as_bytes())
     }
 
+    /// Whether it is an attached message whose parts show only once it is decoded.
+    pub fn is_encoded_message(&self) -> bool {
+        let is = |name: &str| self.encoding.eq_ignore_ascii_case(name.as_bytes());
+        (self.is("message", "rfc822") || self.is("message", "global"))
+            && (is("base64") || is("quoted-printable"))
+    }
+
     pub fn parameter(&self, name: &str) -> Option<&Bytes> {
         let mut parameters = self.parameters.iter();
         let found = parameters.find(|it| it.name.eq_ignore_ascii_case(name.as_bytes()))?;

@@ -194,9 +194,13 @@ impl<'a> Message<'a> {
         header_bytes(self.content).map(|start| &self.content[start..])
     }
 
-    pub(crate) fn parts(&self, fuel: &mut Fuel) -> Result<Vec<FlatPart>, Problem> {
+    pub(crate) fn parts(
+        &self,
+        mut scanner: FlatScanner,
+        fuel: &mut Fuel,
+    ) -> Result<Vec<FlatPart>, Problem> {
         fuel.spend(self.content.len() / SCANNED_BYTES_PER_UNIT)?;
-        let (mut scanner, mut parts) = (FlatScanner::default(), Vec::new());
+        let mut parts = Vec::new();
         let slices = self.content.chunks(SCANNED_AT_ONCE_BYTES);
         for slice in slices.chain([&[][..]]) {
             parts.extend(scanner.feed(slice, slice.is_empty()));

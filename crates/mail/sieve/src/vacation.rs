@@ -101,13 +101,7 @@ impl Vacation {
                 Some(subject) => format!("Auto: {}", candor_mime::decode_header(&subject)),
                 None => "Automated reply".into(),
             });
-        let from = self.from.as_deref().unwrap_or(usual_from);
-        let from = match from.rsplit_once('<') {
-            Some((name, rest)) if !name.is_ascii() => {
-                format!("{} <{rest}", header_text(name.trim().trim_matches('"')))
-            }
-            _ => from.into(),
-        };
+        let from = header_address(self.from.as_deref().unwrap_or(usual_from));
         let mut text = format!(
             "From: {from}\r\nTo: <{to}>\r\nSubject: {}\r\n\
              Auto-Submitted: auto-replied (vacation)\r\nPrecedence: bulk\r\nMIME-Version: 1.0\r\n",
@@ -123,7 +117,7 @@ impl Vacation {
             let earlier = ids("references").map_or(String::new(), |it| it + "\r\n ");
             text += &format!("In-Reply-To: {id}\r\nReferences: {earlier}{id}\r\n");
         }
-        if self.is_mime {
+        if self.is_mime && has_header(&self.reason) {
             return text + &self.reason;
         }
         text += "Content-Type: text/plain; charset=utf-8\r\n";
@@ -144,6 +138,35 @@ impl Vacation {
 
 fn is_printable(text: &str) -> bool {
     text.bytes().all(|it| (b' '..=b'~').contains(&it))
+}
+
+/// An empty one counts. Without any, the text itself would become lines of the response's header.
+fn has_header(entity: &str) -> bool {
+    let is_name = |name: &str| !name.is_empty() && name.bytes().all(|it| it.is_ascii_graphic());
+    let first = entity.lines().next().unwrap_or_default();
+    first.is_empty() || first.split_once(':').is_some_and(|it| is_name(it.0))
+}
+
+/// Only the address itself may be beyond ASCII.
+fn header_address(text: &str) -> String {
+    let Some(address) = mailbox(text).filter(|_| !text.is_ascii()) else {
+        return text.into();
+    };
+    let parsed = candor_mime::parse_addresses(text.as_bytes());
+    match parsed.first().and_then(|it| it.name.as_deref()) {
+        Some(name) => format!(
+            "{} <{address}>",
+            header_name(&String::from_utf8_lossy(name))
+        ),
+        None => address,
+    }
+}
+
+fn header_name(name: &str) -> String {
+    match name.is_ascii() {
+        true => format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\"")),
+        false => header_text(name),
+    }
 }
 
 fn header_text(text: &str) -> String {

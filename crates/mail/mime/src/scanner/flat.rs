@@ -24,6 +24,13 @@ pub struct FlatPart {
 pub struct FlatScanner(Lines<Flat>);
 
 impl FlatScanner {
+    /// It gives an attached message that has a transfer encoding as one part, with all of its body.
+    pub fn sparing_encoded_messages() -> Self {
+        let mut scanner = Self::default();
+        scanner.0.outline.spares_encoded_messages = true;
+        scanner
+    }
+
     /// Gives the parts that have ended. No piece may follow the last.
     pub fn feed(&mut self, piece: &[u8], is_last: bool) -> Vec<FlatPart> {
         self.0.feed(piece);
@@ -69,6 +76,7 @@ struct Flat {
     settled: u64,
     ended: Vec<FlatPart>,
     has_cut_a_type: bool,
+    spares_encoded_messages: bool,
 }
 
 impl Default for Flat {
@@ -84,6 +92,7 @@ impl Default for Flat {
             settled: 0,
             ended: Vec::new(),
             has_cut_a_type: false,
+            spares_encoded_messages: false,
         };
         flat.begin_part(0);
         flat
@@ -178,7 +187,8 @@ impl Flat {
         let is_in_digest = !is_root && self.boundaries.last().is_some_and(|it| it.is_of_digest);
         let content = fields.parse(is_in_digest);
         let is_multipart = content.is_type("multipart");
-        let is_message = content.is("message", "rfc822") || content.is("message", "global");
+        let is_message = (content.is("message", "rfc822") || content.is("message", "global"))
+            && !(self.spares_encoded_messages && content.is_encoded_message());
         if is_multipart && let Some(text) = content.parameter("boundary") {
             self.open_boundary(text, content.is("multipart", "digest"));
         }

@@ -2,20 +2,18 @@
 
 use std::borrow::Cow;
 
-use candor_mime::Field;
+use candor_mime::{Field, FlatScanner};
 use memchr::memmem;
 
-use super::Run;
-use crate::html::without_tags;
+use super::{Run, body};
 use crate::matching::{MatchType, Matcher};
-use crate::message::{addresses, is_of_type, spaced_value};
+use crate::message::{addresses, spaced_value};
 use crate::program::{AddressPart, Index, Source, Test};
 use crate::{Fuel, Message, Problem};
 
 /// Parsing addresses is slower than comparing.
 const UNITS_PER_PARSED_BYTE: usize = 8;
 const UNITS_PER_FIELD: usize = 2;
-const UNITS_PER_DECODED_PART: usize = 128;
 /// As far as the decoder looks for the end of an encoded word.
 const MAX_UNITS_PER_WORD: usize = 1024;
 
@@ -278,22 +276,15 @@ impl<'a> Run<'a> {
     ) -> Result<(), Problem> {
         let parts = match &self.parts {
             Some(parts) => parts,
-            None => self.parts.insert(self.message.parts(&mut self.fuel)?),
+            None => self
+                .parts
+                .insert(self.message.parts(FlatScanner::default(), &mut self.fuel)?),
         };
-        let type_bytes: usize = types.iter().map(|it| it.len()).sum();
-        for flat in parts {
-            let part = &flat.part;
-            self.fuel.spend(Fuel::STEP * types.len() + type_bytes)?;
-            let is_html = source == Source::BodyText
-                && (is_of_type(part, "text/html") || is_of_type(part, "application/xhtml+xml"));
-            if is_html || types.iter().any(|it| is_of_type(part, it)) {
-                self.fuel.spend(UNITS_PER_DECODED_PART)?;
-                let decoded = self.message.decoded(flat, &mut self.fuel)?;
-                values.push(match is_html {
-                    true => without_tags(&decoded).into(),
-                    false => decoded,
-                });
-            }
+        let fuel = &mut self.fuel;
+        values.extend(body::values(self.message, parts, source, types, fuel)?);
+        if parts.iter().any(|it| it.part.content.is_encoded_message()) {
+            let attached = body::values_of_attached(self.message, source, types, fuel)?;
+            values.extend(attached.into_iter().map(Cow::from));
         }
         Ok(())
     }

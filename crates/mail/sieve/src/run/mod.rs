@@ -1,5 +1,6 @@
 //! The interpreter. It only collects actions, so a run that fails has done nothing.
 
+mod body;
 mod conditions;
 mod extended;
 

@@ -247,10 +247,10 @@ impl KeyParser {
             b"BODY" => self.contains(cursor, Place::Body)?,
             b"TEXT" => self.contains(cursor, Place::Anywhere)?,
             b"SUBJECT" => self.contains(cursor, Place::Envelope(EnvelopeField::Subject))?,
-            b"FROM" => self.contains(cursor, Place::Envelope(EnvelopeField::From))?,
-            b"TO" => self.contains(cursor, Place::Envelope(EnvelopeField::To))?,
-            b"CC" => self.contains(cursor, Place::Envelope(EnvelopeField::Cc))?,
-            b"BCC" => self.contains(cursor, Place::Envelope(EnvelopeField::Bcc))?,
+            b"FROM" => self.addresses(cursor, EnvelopeField::From, "from")?,
+            b"TO" => self.addresses(cursor, EnvelopeField::To, "to")?,
+            b"CC" => self.addresses(cursor, EnvelopeField::Cc, "cc")?,
+            b"BCC" => self.addresses(cursor, EnvelopeField::Bcc, "bcc")?,
             b"HEADER" => {
                 let name = cursor.string()?.into_owned();
                 cursor.space()?;
@@ -270,8 +270,25 @@ impl KeyParser {
     }
 
     fn contains(&mut self, cursor: &mut Cursor, place: Place) -> Parsed<Key> {
-        self.strings.push((place, cursor.string()?.into_owned()));
-        Ok(Key::Contains(self.strings.len() - 1))
+        Ok(self.add_string(place, cursor.string()?.into_owned()))
+    }
+
+    /// An envelope does not keep a list's punctuation. So a string that has any is also sought in the header.
+    fn addresses(&mut self, cursor: &mut Cursor, field: EnvelopeField, name: &str) -> Parsed<Key> {
+        let string = cursor.string()?.into_owned();
+        let in_envelope = self.add_string(Place::Envelope(field), string.clone());
+        let has_punctuation = string.iter().any(|it| b"()<>:;,\\\"\t".contains(it))
+            || string.windows(2).any(|it| it == b"  ");
+        if !has_punctuation {
+            return Ok(in_envelope);
+        }
+        let in_header = self.add_string(Place::Field(name.into()), string);
+        Ok(Key::Or(vec![in_envelope, in_header]))
+    }
+
+    fn add_string(&mut self, place: Place, string: Vec<u8>) -> Key {
+        self.strings.push((place, string));
+        Key::Contains(self.strings.len() - 1)
     }
 }
 

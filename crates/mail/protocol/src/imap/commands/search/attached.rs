@@ -11,11 +11,6 @@ use crate::pace;
 
 const PIECE_BYTES: usize = 32 * 1024;
 
-pub fn is_encoded_message(part: &Part) -> bool {
-    let is = |name: &str| part.content.encoding.eq_ignore_ascii_case(name.as_bytes());
-    part.content.is_type("message") && (is("base64") || is("quoted-printable"))
-}
-
 /// A place in the decoded bytes. It only goes forward.
 pub struct Cursor {
     decoder: TransferDecoder,

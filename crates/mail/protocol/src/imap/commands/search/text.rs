@@ -8,7 +8,7 @@ use candor_mime::{
 };
 use memchr::memmem::Finder;
 
-use super::attached::{Cursor, Decoded, is_encoded_message};
+use super::attached::{Cursor, Decoded};
 use super::envelope::{spellings, spellings_of_value};
 use super::gathered::Gathered;
 use crate::MailService;
@@ -46,11 +46,14 @@ pub struct Strings<'a> {
 impl<'a> Strings<'a> {
     pub fn new(strings: &'a [(Place, Vec<u8>)], charset: Charset) -> Result<Self, Failure> {
         let (mut sought, mut longest_bytes, mut all_bytes) = (Vec::new(), 0, 0);
-        for (place, string) in strings {
+        for (index, (place, string)) in strings.iter().enumerate() {
+            // One key may seek its string in the envelope and then in the header.
+            let is_counted = matches!((strings[..index].last(), place),
+                (Some((Place::Envelope(_), last)), Place::Field(_)) if last == string);
             let invalid = Failure::Bad("A search string is not valid in its charset");
             let string = fold(&charset.decode(string).ok_or(invalid)?);
             longest_bytes = string.len().max(longest_bytes);
-            all_bytes += string.len();
+            all_bytes += if is_counted { 0 } else { string.len() };
             if longest_bytes > MAX_STRING_BYTES || all_bytes > MAX_BYTES_OF_ALL_STRINGS {
                 return Err(Failure::No("LIMIT", "The search strings are too long"));
             }
@@ -176,35 +179,37 @@ impl Scan<'_, '_> {
         (self.header(content, structure.root.header.clone(), true)).await?;
         if !structure.may_hide_parts() {
             for part in structure.parts() {
-                (self.stored_part(content, part, part.inside != Inside::Nothing)).await?;
+                (self.part(content, part, part.inside != Inside::Nothing)).await?;
+                if part.content.is_encoded_message() {
+                    Box::pin(self.encoded_message(content, part)).await?;
+                }
             }
             return Ok(());
         }
-        let (mut scanner, mut unread) = (FlatScanner::default(), 0..structure.size());
-        while self.seeks(is_in_body)
-            && let Some(piece) = (self.pace)
-                .wait_for(content.next(&mut unread, PIECE_BYTES))
-                .await?
-        {
-            for flat in scanner.feed(&piece, unread.is_empty()) {
-                self.stored_part(content, &flat.part, flat.holds_parts)
-                    .await?;
+        // First as it is, since some attached messages name an encoding that they do not have.
+        for mut scanner in [
+            FlatScanner::default(),
+            FlatScanner::sparing_encoded_messages(),
+        ] {
+            let (mut unread, mut has_encoded_message) = (0..structure.size(), false);
+            while self.seeks(is_in_body)
+                && let Some(piece) = (self.pace)
+                    .wait_for(content.next(&mut unread, PIECE_BYTES))
+                    .await?
+            {
+                for flat in scanner.feed(&piece, unread.is_empty()) {
+                    let is_encoded_message = flat.part.content.is_encoded_message();
+                    has_encoded_message |= is_encoded_message;
+                    match is_encoded_message && !flat.holds_parts {
+                        true => Box::pin(self.encoded_message(content, &flat.part)).await?,
+                        false => self.part(content, &flat.part, flat.holds_parts).await?,
+                    }
+                }
+                self.pace.step().await?;
             }
-            self.pace.step().await?;
-        }
-        Ok(())
-    }
-
-    async fn stored_part(
-        &mut self,
-        content: &mut impl Source,
-        part: &Part,
-        holds_parts: bool,
-    ) -> Result<(), Failure> {
-        // Also as it is, since some mail names an encoding that it does not have.
-        self.part(content, part, holds_parts).await?;
-        if holds_parts && is_encoded_message(part) {
-            Box::pin(self.encoded_message(content, part)).await?;
+            if !has_encoded_message {
+                break;
+            }
         }
         Ok(())
     }
@@ -229,8 +234,12 @@ impl Scan<'_, '_> {
                     self.header(decoded, part.header.clone(), false).await?;
                 }
                 // One that is encoded once more is searched as one text.
-                self.part(decoded, part, flat.holds_parts && !is_encoded_message(part))
-                    .await?;
+                self.part(
+                    decoded,
+                    part,
+                    flat.holds_parts && !part.content.is_encoded_message(),
+                )
+                .await?;
             }
             self.pace.step().await?;
         }
