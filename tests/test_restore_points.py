@@ -56,6 +56,39 @@ class StalledCommit(ArchiveCase):
         self.assertEqual(self.stall(kills_active=True), {})
 
 
+class StallAndRestart(ArchiveCase):
+    uses_etcd = True
+    place = S3
+
+    def test_a_stall_is_remembered_though_all_nodes_restart_before_the_upload(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.flush()
+        self.archive.cut_off()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        session, passives = active.lmtp(), self.cluster.others(active)
+        session.begin(USER)
+        for node in passives:
+            node.pause()
+        with ThreadPoolExecutor() as pool:
+            delivery = pool.submit(session.finish, mail.message("saved-later"))
+            wait_until(lambda: b"saved-later" in (active.data / "db0/log").read_bytes(), "the record")
+            during, now, notes = moment(), time.time(), active.data / "stalls/db0"
+            with contextlib.suppress(AssertionError):
+                wait_until(lambda: notes.exists() and notes.stat().st_mtime > now, "a note of the stall", 20)
+            for node in self.cluster.nodes:
+                node.kill()
+            self.assertIsNotNone(delivery.exception())
+        for node in (active, *passives):
+            node.start()
+        self.cluster.wait_healthy()
+        later, saved = moment(), self.mailbox(USER)
+        self.archive.reconnect()
+        self.deliver([USER])
+        self.flush()
+        self.assertEqual(self.mailbox(USER, self.restore("during", "--at", during))["INBOX"], {})
+        self.assertEqual(self.mailbox(USER, self.restore("later", "--at", later)), saved)
+
+
 class StalledUpload(ArchiveCase):
     place = S3
 

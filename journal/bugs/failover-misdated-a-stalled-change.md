@@ -20,9 +20,7 @@ changed frames. The trailer's list has another form; no release had the first.
 **What can't be known.** An active that dies just before its `250`, and one that dies just after, leave the same log on the other disks.
 One group can hold both kinds, and then no part of the log is what the clients were told. So such a change counts from when two copies had it.
 The same goes for a `250` that waits in the node that the client is talking to, while that node hangs.
-If two copies restart between a stall and its upload, nobody remembers the stall, and the change counts from its logging
-(`a_stall_is_remembered_though_all_copies_restart_before_the_upload`, expected to fail). Only a second record could tell, and it would
-have to be committed before the `250`, and could stall in turn.
+Restarts needed more: [a-restart-forgot-a-stall.md](a-restart-forgot-a-stall.md).
 
 **Tried.** A change that no copy remembers was made to count from the first restart. That test then passed, but `the_time_between_a_forcing_and_the_next_page_set_is_restored`
 failed: a restore lacked changes that had been saved in time. That is the worse error, so it was undone. A late ack and a prompt one leave the same bytes on every disk.

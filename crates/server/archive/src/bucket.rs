@@ -311,6 +311,17 @@ impl Bucket {
         })
     }
 
+    /// Like [`Self::list`], for a prefix that has no folders, and may have very many objects.
+    pub(crate) async fn list_many(&self, prefix: &str) -> Result<Vec<String>> {
+        let may_lack = |it: &Result<Vec<String>>| {
+            it.as_ref()
+                .is_ok_and(|it| self.is_folder() || it.is_empty())
+        };
+        let names = self.while_there(may_lack, || self.list_all(prefix)).await?;
+        let last = |it: &String| Some(it.strip_prefix(prefix)?.strip_prefix('/')?.to_owned());
+        Ok(names.iter().filter_map(last).collect())
+    }
+
     /// The full names of all objects under a prefix, however deep.
     pub(crate) async fn list_all(&self, prefix: &str) -> Result<Vec<String>> {
         let objects = self.list_with_sizes(prefix).await?;

@@ -139,8 +139,8 @@ impl Timeline {
     }
 
     pub async fn shard(&self, shard: u64) -> Result<Vec<SegmentName>> {
-        let objects = self.bucket().list(&self.shard_prefix(shard)).await?.objects;
-        let names = objects.iter().map(|(name, _)| SegmentName::parse(name));
+        let objects = self.bucket().list_many(&self.shard_prefix(shard)).await?;
+        let names = objects.iter().map(|name| SegmentName::parse(name));
         Ok((names.flatten().filter(|it| shard_of(it.start) == shard)).collect())
     }
 

@@ -25,7 +25,7 @@ use crate::volume::SpareProof;
 const MAX_FILE_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Placements {
-    data_folder: PathBuf,
+    pub data_folder: PathBuf,
     /// A save whose caller has stopped waiting must not overwrite a later one.
     saving: Mutex<()>,
     read_errors: Mutex<BTreeMap<DatabaseId, ReadErrorTimer>>,

@@ -81,6 +81,27 @@ impl Seal {
         blocks
     }
 
+    /// The object with zeros for the content of each block that `is_unused`, by its offset and length.
+    /// `None` if they all have zeros already.
+    pub fn blanked(
+        &self,
+        object: &[u8],
+        is_unused: impl Fn(usize, usize) -> bool,
+    ) -> Result<Option<Vec<u8>>, Flaw> {
+        let (mut blanked, mut is_changed) = (Vec::with_capacity(object.len()), false);
+        while let rest @ [_, ..] = &object[blanked.len()..] {
+            let content = self.open(rest, blanked.len() as u64)?;
+            let block = &rest[..content.len() + OVERHEAD_BYTES];
+            if is_unused(blanked.len(), block.len()) && content.iter().any(|&it| it != 0) {
+                self.append(&mut blanked, &vec![0; content.len()]);
+                is_changed = true;
+            } else {
+                blanked.extend_from_slice(block);
+            }
+        }
+        Ok(is_changed.then_some(blanked))
+    }
+
     /// Checks each block of an object that should have `object_bytes`.
     pub fn check_all(&self, object: &[u8], object_bytes: u64) -> Result<(), Flaw> {
         if (object.len() as u64) < object_bytes {

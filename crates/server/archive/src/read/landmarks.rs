@@ -13,7 +13,7 @@ impl Timeline {
         std::iter::successors(Some(self), |it| Some(&it.sequel.as_ref()?.1))
     }
 
-    pub(super) async fn log_start(&self) -> Result<Option<Position>> {
+    pub(crate) async fn log_start(&self) -> Result<Option<Position>> {
         let log = self.segments_from(Position(0)).await?;
         Ok(log.first().map(|it| it.start))
     }
@@ -37,7 +37,7 @@ impl Timeline {
 
     /// Where and when it was opened, if its archived log starts before the timeline `other` and has
     /// nothing of that. [`ENDLESS`] if its opening cannot be read.
-    pub(super) async fn passing_over(&self, other: Epoch) -> Result<Option<(Position, UnixMs)>> {
+    pub(crate) async fn passing_over(&self, other: Epoch) -> Result<Option<(Position, UnixMs)>> {
         let (mut starts_before, mut opening) = (false, None);
         for name in self.segments_from(Position(0)).await? {
             let Some(segment) = self.usable(self.segment(name).await)? else {

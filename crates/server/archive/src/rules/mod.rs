@@ -10,11 +10,11 @@ mod times;
 pub(crate) use chain::Chain;
 pub(crate) use marks::Marks;
 pub(crate) use progress::{BACKLOG_BYTES, Progress};
-pub(crate) use retention::{anchors, is_overdue};
+pub(crate) use retention::anchors;
 #[cfg(test)]
 pub(crate) use stalls::Stall;
 pub use stalls::Timings;
-pub(crate) use stalls::{Stalls, delays};
+pub(crate) use stalls::{StallNotes, Stalls, delays};
 pub(crate) use times::{doubt_about, is_clearly_after};
 
 /// Which copy uploads: a passive that has every commit or nearly, or else the active. Nodes that

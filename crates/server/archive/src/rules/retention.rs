@@ -7,7 +7,7 @@
 
 use super::Chain;
 use crate::UnixMs;
-use crate::format::{PAGE_BLOCK_BYTES, Pack, SegmentName, SetKind, SetName};
+use crate::format::{SegmentName, SetKind, SetName};
 
 /// The sets that could be the anchor, best first. Both lists are in order.
 ///
@@ -25,9 +25,4 @@ pub(crate) fn anchors(
             && (segments.iter()).all(|it| it.end > set.from || it.time <= cutoff)
             && Chain::new(segments, set.from).end >= set.through
     })
-}
-
-/// Whether the pack is so old that its outdated pages, which may hold deleted mail, must go. Its other pages are uploaded again.
-pub(crate) fn is_overdue(pack: &Pack, cutoff: UnixMs) -> bool {
-    pack.name.time < cutoff && pack.bytes.saturating_sub(pack.live_bytes) >= PAGE_BLOCK_BYTES
 }

@@ -3,7 +3,8 @@
 //! | the copy that logged it | a change counts from |
 //! |---|---|
 //! | remembers it | when that copy saw it committed, but no later than any other copy did |
-//! | has restarted, or is silent | when the first other copy got it, if all of them remember that |
+//! | has restarted, and had saved a note of the stall | the end of that, or when the first other copy got it if that is later |
+//! | has restarted without one, or is silent | when the first other copy got it, if all of them remember that |
 //!
 //! A leader measures durations, so no wrong clock gets into them.
 
@@ -49,6 +50,22 @@ pub struct Timings {
     pub(crate) arrivals: Vec<Mark>,
 }
 
+/// What a copy keeps in a file about the log that the archive still lacks. A stall that had not ended
+/// is there as far as it had got.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StallNotes {
+    timeline: Epoch,
+    stalls: Vec<Stall>,
+    openings: Vec<Mark>,
+}
+
+impl StallNotes {
+    /// Notes are added at the end, and only the last ones grow.
+    pub fn has_news_for(&self, saved: &Self) -> bool {
+        !saved.stalls.ends_with(&self.stalls) || !saved.openings.ends_with(&self.openings)
+    }
+}
+
 struct Waiting {
     epoch: Epoch,
     log: Range<Position>,
@@ -80,6 +97,8 @@ pub(crate) struct Stalls {
     led: VecDeque<Epoch>,
     openings: VecDeque<Mark>,
     arrivals: VecDeque<Mark>,
+    /// What an earlier process has saved.
+    recalled: StallNotes,
 }
 
 fn push<T>(notes: &mut VecDeque<T>, note: T) {
@@ -87,6 +106,10 @@ fn push<T>(notes: &mut VecDeque<T>, note: T) {
         notes.pop_front();
     }
     notes.push_back(note);
+}
+
+fn newest<T>(mut notes: Vec<T>) -> Vec<T> {
+    notes.split_off(notes.len().saturating_sub(MAX_NOTES))
 }
 
 impl Stalls {
@@ -99,6 +122,7 @@ impl Stalls {
                 timeline: store.applied_timeline(),
                 since: Some(time()),
                 end: end.position,
+                recalled: std::mem::take(&mut self.recalled),
                 ..Self::default()
             };
         }
@@ -141,21 +165,48 @@ impl Stalls {
         }
     }
 
+    pub fn recall(&mut self, notes: StallNotes) {
+        self.recalled = notes;
+    }
+
+    fn recalled(&self) -> impl Iterator<Item = &StallNotes> {
+        std::iter::once(&self.recalled).filter(|it| it.timeline == self.timeline)
+    }
+
+    pub fn notes_from(&self, position: Position) -> StallNotes {
+        let log = position..Position(u64::MAX);
+        StallNotes {
+            timeline: self.timeline,
+            stalls: newest(self.stalls_in(&log)),
+            openings: newest(self.openings_after(position)),
+        }
+    }
+
+    fn stalls_in(&self, log: &Range<Position>) -> Vec<Stall> {
+        let open = (self.waiting.iter()).filter_map(|it| it.stall(it.log.end, Instant::now()));
+        let recalled = self.recalled().flat_map(|it| &it.stalls);
+        let stalls = recalled.chain(&self.ended).copied().chain(open);
+        Vec::from_iter(stalls.filter(|it| it.start < log.end && log.start < it.end))
+    }
+
+    fn openings_after(&self, position: Position) -> Vec<Mark> {
+        let recalled = self.recalled().flat_map(|it| &it.openings);
+        let openings = recalled.chain(&self.openings).copied();
+        Vec::from_iter(openings.filter(|it| it.position > position))
+    }
+
     /// `time` is the present.
     pub fn within(&self, log: Range<Position>, time: UnixMs) -> Timings {
-        let open = (self.waiting.iter()).filter_map(|it| it.stall(it.log.end, Instant::now()));
-        let stalls = self.ended.iter().copied().chain(open);
         let position = self.end;
         let arrivals = self.arrivals.iter().copied();
         let mut arrivals = Vec::from_iter(arrivals.chain([Mark { time, position }]));
         arrivals.retain(|it| it.position < log.end);
         let earlier = arrivals.partition_point(|it| it.position <= log.start);
-        let openings = self.openings.iter().copied();
         Timings {
             since: self.since,
             led: self.led.iter().copied().collect(),
-            stalls: Vec::from_iter(stalls.filter(|it| it.start < log.end && log.start < it.end)),
-            openings: Vec::from_iter(openings.filter(|it| it.position > log.start)),
+            stalls: self.stalls_in(&log),
+            openings: self.openings_after(log.start),
             arrivals: arrivals.split_off(earlier.saturating_sub(1)),
         }
     }
@@ -186,15 +237,26 @@ pub(crate) fn delays(
 
 fn saved_late(record: &Record, timings: &[Timings]) -> Option<UnixMs> {
     let (time, epoch, at) = (record.time()?, record.lsn().epoch, record.position());
-    if timings.iter().any(|it| it.led.contains(&epoch)) {
-        let mut stalls = timings.iter().flat_map(|it| &it.stalls);
+    let stalled_until = |of: &Timings| {
+        let mut stalls = of.stalls.iter();
         let stall = stalls.find(|it| it.epoch == epoch && (it.start..it.end).contains(&at))?;
         let ms = stall.ms.saturating_add(UNSEEN_STALL_MS);
-        return Some(UnixMs(time.saturating_add(ms)));
+        Some(UnixMs(time.saturating_add(ms)))
+    };
+    let stalled = timings.iter().find_map(stalled_until);
+    if timings.iter().any(|it| it.led.contains(&epoch)) {
+        return stalled;
     }
-    let remembers = |it: &&Timings| it.since.is_some_and(|since| since.0 <= time);
+    // A copy that started without the record may have had it on another disk. So it counts only if the
+    // leader tells of a stall too.
+    let counts = |it: &&Timings| match stalled {
+        Some(_) => it.since.is_some() && stalled_until(it).is_none(),
+        None => it.since.is_some_and(|since| since.0 <= time),
+    };
     let arrival = |it: &Timings| Some(it.arrivals.iter().rfind(|it| it.position <= at)?.time);
-    let others = Vec::from_iter(timings.iter().filter(remembers).map(arrival));
-    let first = others.iter().copied().min()??;
-    (others.len() + 1 == timings.len() && first.since(UnixMs(time)) >= SHORTEST).then_some(first)
+    let others = Vec::from_iter(timings.iter().filter(counts).map(arrival));
+    let first = others.iter().copied().min().flatten();
+    let is_late =
+        |it: &UnixMs| others.len() + 1 == timings.len() && it.since(UnixMs(time)) >= SHORTEST;
+    stalled.max(first.filter(is_late))
 }

@@ -44,6 +44,7 @@ pub struct Lone {
     pub rough_time: Mutex<Option<UnixMs>>,
     pub recorded_end: Mutex<Option<(Epoch, LogPoint)>>,
     foreign_log: Mutex<Option<ForeignLog>>,
+    stall_notes: Mutex<Bytes>,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
     pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
     /// Log that other copies still have.
@@ -116,6 +117,7 @@ impl Lone {
             rough_time: Mutex::new(Some(UnixMs::LATEST)),
             recorded_end: Mutex::default(),
             foreign_log: Mutex::default(),
+            stall_notes: Mutex::default(),
             timings_elsewhere: Mutex::default(),
             partner: Mutex::default(),
             lent: Mutex::default(),
@@ -273,6 +275,15 @@ impl LiveCopy for Arc<Lone> {
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {
         self.timings_elsewhere.lock().clone()
+    }
+
+    async fn load_stall_notes(&self) -> Bytes {
+        self.stall_notes.lock().clone()
+    }
+
+    async fn save_stall_notes(&self, notes: Bytes) -> bool {
+        *self.stall_notes.lock() = notes;
+        true
     }
 
     async fn relief(&self, timeline: Epoch, from: Position, _: usize) -> Option<Position> {

@@ -277,9 +277,7 @@ async fn a_dead_leaders_change_counts_from_when_another_copy_got_it() {
     }
 }
 
-// Known issue, expected to fail: only the copies' memory tells of a stall.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a change that was saved later")]
 async fn a_stall_is_remembered_though_all_copies_restart_before_the_upload() {
     let mut rig = begun().await;
     let old = rig.copy.contents();

@@ -40,7 +40,9 @@ pub struct Archiver<C> {
     pub(super) settings: Settings,
     pub(super) state: Mutex<State>,
     /// It is taken under the copy's lock.
-    stalls: Mutex<Stalls>,
+    pub(super) stalls: Mutex<Stalls>,
+    /// It outlasts a session, so that frequent changes of the uploader do not put upkeep off for ever.
+    pub(super) last_upkeep: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +50,7 @@ pub(super) enum Task {
     Log,
     PageSets,
     Upkeep,
+    Blanking,
 }
 
 #[derive(Default)]
@@ -82,7 +85,7 @@ pub(super) struct State {
     /// The next page set is due at once, and uses none of these packs.
     pub wanted_set: Option<BTreeSet<PackName>>,
     pub damaged_objects: u64,
-    problems: [Option<String>; 3],
+    problems: [Option<String>; 4],
     /// Set by each poll of a flush, which a long pause between tries would fail with an old problem.
     pub is_flush_waiting: bool,
 }
@@ -91,6 +94,12 @@ impl State {
     /// The log up to there is due at once.
     pub fn wait_for(&mut self, position: Position) {
         self.awaited = self.awaited.max(position);
+    }
+
+    /// How far the archive is known to have the log.
+    pub fn archived_end(&self) -> Position {
+        let own = self.progress.as_ref().map(|it| it.end);
+        own.or(self.archived).unwrap_or(Position(0))
     }
 
     fn problem(&self) -> Option<String> {
@@ -117,11 +126,14 @@ impl<C: LiveCopy> Archiver<C> {
             settings,
             state: Mutex::default(),
             stalls: Mutex::default(),
+            last_upkeep: Mutex::new(Instant::now()),
         }
     }
 
     pub async fn run(&self) -> Infallible {
+        self.recall_stalls().await;
         tokio::select! {
+            never = self.keep_saving_stalls() => never,
             never = self.keep_uploading() => never,
             never = self.keep_uploading_tails() => never,
         }
@@ -414,7 +426,8 @@ impl<C: LiveCopy> Archiver<C> {
                     has_asked_for_set = true;
                     state.wanted_set.get_or_insert_default();
                 }
-                let is_trying = state.wanted_set.is_some() && state.problems == [None, None, None];
+                let is_trying =
+                    state.wanted_set.is_some() && state.problems.iter().all(Option::is_none);
                 match state.problem().filter(|_| !is_trying) {
                     Some(problem) if well_at.elapsed() > FLUSH_PROBLEM_TIMEOUT => {
                         return Err(ArchiveError::Stalled(problem));

@@ -22,8 +22,7 @@ impl<C: LiveCopy> Archiver<C> {
             self.copy.inspect(Store::has_segments),
         );
         let state = self.state.lock();
-        let archived = state.progress.as_ref().map(|it| it.end).or(state.archived);
-        let from = archived.unwrap_or(Position(0));
+        let from = state.archived_end();
         let waited = state.marks.passed(from).map(|it| UnixMs::now().since(it));
         let is_overdue = waited > Some(self.settings.log_every + OVERDUE_AFTER);
         // What it has kept, before a restart too, goes only once the archive has it.

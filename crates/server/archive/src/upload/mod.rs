@@ -4,19 +4,23 @@
 //! harm. An uploader keeps no state of its own: it lists the archive, and goes on from there.
 
 mod archiver;
+mod blanking;
 mod foreign;
 mod future_times;
 mod joining;
 mod log;
 mod marking;
 mod page_sets;
+mod pruning;
 mod relief;
+mod stall_notes;
 mod tails;
 mod upkeep;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_store::{Epoch, LogPoint, PageId, Position, Record, Store, VerifiedPage};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -76,6 +80,12 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     /// The [`Archiver::timings`] of each other copy.
     fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;
+
+    /// What this node has last saved. It is empty if there is none.
+    fn load_stall_notes(&self) -> impl Future<Output = Bytes> + Send;
+
+    /// Returns whether they will outlast a restart.
+    fn save_stall_notes(&self, notes: Bytes) -> impl Future<Output = bool> + Send;
 
     /// Has another copy [`Archiver::relieve`] this one. Each `turn` asks the next.
     fn relief(

@@ -12,7 +12,7 @@ use super::foreign::Origin;
 use super::{Archiver, LiveCopy, Pace};
 use crate::format::{Index, Location, Manifest, Pack, PackName, RANGE_PAGES, Seal};
 use crate::format::{SetKind, SetName, Stored};
-use crate::rules::{Progress, is_clearly_after, is_overdue};
+use crate::rules::{Progress, is_clearly_after};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
@@ -34,8 +34,6 @@ struct Builder<'a, C> {
     /// The bytes of each pack that the ranges so far use.
     used: BTreeMap<u32, u32>,
     newest_version: Position,
-    /// `keep` before the set began.
-    cutoff: UnixMs,
     open: OpenPack,
     unsaved_bytes: u64,
     repair_wait: Duration,
@@ -138,7 +136,6 @@ impl<C: LiveCopy> Archiver<C> {
             },
             used: BTreeMap::new(),
             newest_version: Position(0),
-            cutoff: self.now().minus(self.settings.keep),
             open: OpenPack::new(timeline, number, self.now()),
             unsaved_bytes: 0,
             repair_wait: Duration::ZERO,
@@ -182,8 +179,7 @@ impl<C: LiveCopy> Builder<'_, C> {
 
     /// What is left in a pack that is mostly out of date is uploaded again, so that it can go.
     fn is_worth_keeping(&self, at: Location) -> bool {
-        (self.manifest.packs.get(&at.pack))
-            .is_some_and(|it| it.live_bytes >= it.bytes / 2 && !is_overdue(it, self.cutoff))
+        (self.manifest.packs.get(&at.pack)).is_some_and(|it| it.live_bytes >= it.bytes / 2)
     }
 
     fn versions(&self, range: u32) -> Result<BTreeMap<PageId, Position>> {

@@ -1,27 +1,27 @@
-//! Pruning, scrubbing, and replacing what is damaged.
+//! When to prune and scrub, and replacing what is damaged.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use candor_store::{Lsn, Position};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use super::archiver::{LOOK_EVERY, State, Task};
 use super::future_times::Reach;
 use super::{Archiver, LiveCopy, Pace};
 use crate::error::damage;
-use crate::format::{SetKind, note, shard_of};
+use crate::format::{SetKind, note};
 use crate::read::Defects;
-use crate::rules::{anchors, is_overdue};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
 
 const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
+/// A round that is overdue still waits this long in a new session, so that it adds no load to a failover.
+const MIN_UPKEEP_DELAY: Duration = Duration::from_secs(300);
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
-const MAX_ANCHORS_TRIED: usize = 8;
 /// For a session to begin, or for a page set to get past a problem.
 const VERIFY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,6 +34,14 @@ pub struct Verification {
 
 impl<C: LiveCopy> Archiver<C> {
     pub(super) async fn keep_up(&self, timeline: &Timeline) -> Result<Infallible> {
+        let (cutoffs, pruned) = watch::channel(UnixMs(0));
+        tokio::select! {
+            never = self.do_rounds(timeline, &cutoffs) => Ok(never),
+            never = self.keep_blanking(pruned) => Ok(never),
+        }
+    }
+
+    async fn do_rounds(&self, timeline: &Timeline, cutoffs: &watch::Sender<UnixMs>) -> Infallible {
         // Turns come by the calendar, and at another moment for each database.
         let spread = u64::from(self.database.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
         let turn_at = |time: UnixMs, every: Duration| {
@@ -43,15 +51,16 @@ impl<C: LiveCopy> Archiver<C> {
         // The next round reports any problem.
         _ = self.correct_future_times(timeline, Reach::Recent).await;
         loop {
-            sleep(CONFIRM_EVERY).await;
+            let waited = self.last_upkeep.lock().elapsed();
+            sleep(CONFIRM_EVERY.saturating_sub(waited).max(MIN_UPKEEP_DELAY)).await;
             let round = async {
                 // First, since an archive that is full is never found to be whole.
                 if pruned != Some(turn(PRUNE_EVERY)) {
                     self.join(timeline).await?;
                     if let Some(agreed) = self.copy.rough_time() {
-                        self.prune(timeline, agreed).await?;
+                        let cutoff = self.prune(timeline, agreed).await?;
                         self.correct_future_times(timeline, Reach::All).await?;
-                        self.replace_overdue_packs(timeline).await?;
+                        cutoffs.send_replace(cutoff);
                         pruned = Some(turn(PRUNE_EVERY));
                     }
                 }
@@ -69,12 +78,13 @@ impl<C: LiveCopy> Archiver<C> {
                 Ok(())
             };
             self.note(Task::Upkeep, &round.await);
+            *self.last_upkeep.lock() = Instant::now();
         }
     }
 
     /// No clock that is far ahead may empty the archive. So it goes by the time that two nodes have
-    /// `agreed` on, or by the archive's own if that is earlier.
-    async fn prune(&self, timeline: &Timeline, agreed: UnixMs) -> Result<()> {
+    /// `agreed` on, or by the archive's own if that is earlier. Returns the cutoff.
+    async fn prune(&self, timeline: &Timeline, agreed: UnixMs) -> Result<UnixMs> {
         let (bucket, mut newest) = (timeline.bucket(), format!("{}/clock", timeline.prefix));
         // A full archive takes no probe, and must still be pruned.
         if let Err(error) = bucket.write(&newest, Bytes::from_static(b"\n")).await {
@@ -83,19 +93,8 @@ impl<C: LiveCopy> Archiver<C> {
         let now = bucket.written_at(&newest).await?.min(agreed);
         let cutoff = now.minus(self.settings.keep);
         timeline.prune(cutoff).await?;
-        bucket.remove_leftovers(&timeline.prefix, cutoff).await
-    }
-
-    /// An idle database takes no page set by itself.
-    async fn replace_overdue_packs(&self, timeline: &Timeline) -> Result<()> {
-        let cutoff = self.now().minus(self.settings.keep);
-        if let Some(set) = self.with_progress(|it| it.last_set)?
-            && let Some(manifest) = timeline.usable(timeline.manifest(set).await)?
-            && manifest.packs.values().any(|it| is_overdue(it, cutoff))
-        {
-            self.want_page_set();
-        }
-        Ok(())
+        bucket.remove_leftovers(&timeline.prefix, cutoff).await?;
+        Ok(cutoff)
     }
 
     /// Reads back all that the archive has of the database, and replaces what it can.
@@ -216,7 +215,7 @@ impl<C: LiveCopy> Archiver<C> {
 }
 
 impl Timeline {
-    fn scrub_note(&self) -> String {
+    pub(super) fn scrub_note(&self) -> String {
         format!("{}/scrubbed", self.prefix)
     }
 
@@ -234,103 +233,5 @@ impl Timeline {
             .bucket()
             .write(&object, note::encode(&time, &self.seal(&object))))
         .await
-    }
-
-    /// Removes what no point since `cutoff` needs. See `rules::retention`.
-    pub(crate) async fn prune(&self, cutoff: UnixMs) -> Result<()> {
-        let packs = self.packs().await?;
-        let sets = self.sets().await?;
-        let old = sets.iter().filter(|set| set.time <= cutoff);
-        let last_needed = old.map(|set| set.through).max().unwrap_or_default();
-        let segments = self.segments_between(Position(0), last_needed).await?;
-        let mut anchor = None;
-        for set in Vec::from_iter(anchors(&sets, &segments, cutoff).take(MAX_ANCHORS_TRIED)) {
-            if self.has_packs_of(set, &self.sound_packs().await?).await? {
-                anchor = Some(set);
-                break;
-            }
-        }
-        let Some(anchor) = anchor else {
-            return Ok(());
-        };
-        // A manifest that cannot be read now may be readable later, so then all packs stay.
-        let mut needed = Some(BTreeSet::new());
-        for &set in sets.iter().filter(|&&set| set >= anchor) {
-            match (self.usable(self.manifest(set).await)?, &mut needed) {
-                (Some(it), Some(needed)) => needed.extend(it.packs.values().map(|it| it.name)),
-                _ => needed = None,
-            }
-        }
-
-        // Manifests go first, so that a crash leaves none that names what has gone.
-        let bucket = self.bucket();
-        for &set in sets.iter().filter(|&&set| set < anchor) {
-            bucket.delete(&self.set_object(set)).await?;
-        }
-        for &name in packs.keys() {
-            let object = self.pack_object(name);
-            // Its name may be from a clock that was ahead.
-            if needed.as_ref().is_some_and(|it| !it.contains(&name))
-                && (name.time < cutoff || bucket.written_at(&object).await? < cutoff)
-            {
-                bucket.delete(&object).await?;
-            }
-        }
-        let packs = self.packs().await?;
-        for name in self.damaged_packs().await? {
-            if !packs.contains_key(&name) {
-                bucket.delete(&self.damage_note(name)).await?;
-            }
-        }
-        self.delete_log(anchor.from).await?;
-        for epoch in self.history.timelines(self.database).await? {
-            // No earlier set can contradict the time of a timeline's first, so the archive is asked.
-            if epoch < self.epoch && bucket.written_at(&self.set_object(anchor)).await? <= cutoff {
-                let earlier = Self::new(&self.history, self.database, self.identity, epoch);
-                earlier.delete_all().await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn delete_log(&self, before: Position) -> Result<()> {
-        let mut segments = self.segments_between(Position(0), before).await?;
-        segments.retain(|segment| segment.end <= before);
-        for shard in segments.chunk_by(|one, next| shard_of(one.start) == shard_of(next.start)) {
-            for &name in shard {
-                self.bucket().delete(&self.segment_object(name)).await?;
-            }
-            let prefix = self.shard_prefix(shard_of(shard[0].start));
-            self.bucket().tidy(&prefix).await;
-        }
-        for name in self
-            .tails()
-            .await?
-            .into_iter()
-            .filter(|it| it.end <= before)
-        {
-            self.bucket().delete(&self.tail_object(name)).await?;
-        }
-        Ok(())
-    }
-
-    async fn delete_all(&self) -> Result<()> {
-        for set in self.sets().await? {
-            self.bucket().delete(&self.set_object(set)).await?;
-        }
-        for name in self.packs().await?.into_keys() {
-            self.bucket().delete(&self.pack_object(name)).await?;
-        }
-        for name in self.damaged_packs().await? {
-            self.bucket().delete(&self.damage_note(name)).await?;
-        }
-        self.delete_log(Position(u64::MAX)).await?;
-        (self.bucket().delete(&format!("{}/clock", self.prefix))).await?;
-        self.bucket().delete(&self.scrub_note()).await?;
-        (self.bucket().remove_leftovers(&self.prefix, UnixMs::LATEST)).await?;
-        for folder in ["/sets", "/packs", "/damaged", "/log", "/tails", ""] {
-            (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
-        }
-        Ok(())
     }
 }

@@ -12,12 +12,14 @@ use candor_store::{
 };
 use futures_util::future::join_all;
 
+use super::stall_notes::StallNotesFile;
 use super::{Ask, RELIEF_TIMEOUT, Told};
 use crate::Host;
 use crate::copy::HostedCopy;
 
 const LENT_LOG_BYTES: u64 = 1 << 20;
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+const STALL_NOTES_READ_TIMEOUT: Duration = Duration::from_secs(30);
 const JOB_POLL: Duration = Duration::from_millis(2);
 
 pub(super) struct Live {
@@ -46,6 +48,10 @@ impl Live {
 
     fn copy(&self) -> Option<Arc<HostedCopy>> {
         self.host.0.copies.get(&self.database).cloned()
+    }
+
+    fn stall_notes(&self) -> StallNotesFile {
+        StallNotesFile::new(&self.host.0.placements.data_folder, self.database)
     }
 
     async fn finish<T: Send + 'static>(&self, step: Step<T>) -> Option<T> {
@@ -133,6 +139,22 @@ impl LiveCopy for Live {
         };
         let copies = self.host.copies(self.database).into_iter();
         join_all(copies.filter(|&it| it != self.host.me()).map(ask)).await
+    }
+
+    async fn load_stall_notes(&self) -> Bytes {
+        let file = self.stall_notes();
+        let loading = tokio::task::spawn_blocking(move || file.load());
+        // The copy may lie on another disk than the one that hangs.
+        match tokio::time::timeout(STALL_NOTES_READ_TIMEOUT, loading).await {
+            Ok(Ok(Ok(bytes))) => bytes.into(),
+            _ => Bytes::new(),
+        }
+    }
+
+    async fn save_stall_notes(&self, notes: Bytes) -> bool {
+        let file = self.stall_notes();
+        let saving = tokio::task::spawn_blocking(move || file.save(&notes));
+        matches!(saving.await, Ok(Ok(())))
     }
 
     async fn relief(&self, timeline: Epoch, from: Position, turn: usize) -> Option<Position> {

@@ -6,6 +6,7 @@ mod live;
 mod marks;
 mod ownership;
 mod partners;
+mod stall_notes;
 #[cfg(test)]
 mod tests;
 
