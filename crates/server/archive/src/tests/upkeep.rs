@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use candor_store::{Epoch, PageId, Position};
+use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::time::{sleep, timeout};
 
 use super::rig::*;
 use super::times::{begun, misdate_newest_set};
-use crate::{Bucket, UnixMs};
+use crate::format::SegmentName;
+use crate::timeline::Timeline;
+use crate::{Bucket, Settings, UnixMs};
 
 const DAY_SECONDS: i64 = 24 * 3600;
 const ROUND_OF_UPKEEP: Duration = Duration::from_secs(3700);
@@ -69,23 +73,108 @@ async fn a_clock_that_was_a_year_ahead_stops_neither_later_restores_nor_pruning(
     assert_eq!(rig.timeline().sets().await.unwrap().len(), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_idle_database_replaces_an_old_pack_that_has_one_outdated_page() {
-    let mut rig = begun().await;
-    let (first, _) = rig.timeline().packs().await.unwrap().pop_first().unwrap();
-    rig.copy.fill(0..1);
-    rig.take_set().await;
-    rig.stop();
-    for _ in 0..2 {
-        moment().await;
-        _ = timeout(
-            ROUND_OF_UPKEEP,
-            rig.archiver_that_keeps(Duration::ZERO).run(),
-        )
-        .await;
+/// How many versions of the page can be found in the packs, with the key and without any index.
+async fn versions_of(timeline: &Timeline, page: u32) -> usize {
+    let mut found = 0;
+    for pack in timeline.packs().await.unwrap().into_keys() {
+        let pages = timeline.pages_in(pack).await.unwrap();
+        found += pages.iter().filter(|it| it.0 == PageId(page)).count();
     }
-    assert!(!rig.timeline().packs().await.unwrap().contains_key(&first));
+    found
+}
+
+async fn keep_up_once(rig: &mut Rig, keep: Duration) {
+    rig.stop();
+    moment().await;
+    _ = timeout(ROUND_OF_UPKEEP, rig.archiver_that_keeps(keep).run()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_page_leaves_its_pack_as_soon_as_no_kept_time_needs_it() {
+    let mut rig = begun().await;
+    rig.copy.fill_at(days_on(-35), PageId(0), 0xaa);
+    misdate_newest_set(&rig, days_on(-40)).await;
+    rig.start();
+    rig.take_set().await;
+    rig.timeline().prune(moment().await).await.unwrap();
+    misdate_newest_set(&rig, days_on(-31)).await;
+    rig.start();
+    rig.copy.fill(2..3);
+    let (then, contents) = (rig.marked_moment().await, rig.copy.contents());
+    rig.copy.fill(1..2);
+    rig.take_set().await;
+    let timeline = rig.timeline();
+    assert_eq!(versions_of(&timeline, 0).await, 2);
+
+    keep_up_once(&mut rig, Settings::default().keep).await;
+    assert_eq!(versions_of(&timeline, 0).await, 1);
+    assert_eq!(versions_of(&timeline, 1).await, 2);
+    rig.assert_restores(then, &contents).await;
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+
+    keep_up_once(&mut rig, Duration::ZERO).await;
+    assert_eq!(versions_of(&timeline, 1).await, 1);
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+    let audit = rig.reader().audit(DATABASE, IDENTITY).await.unwrap();
+    assert_eq!(audit.damaged_objects, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forcing_does_not_prolong_the_life_of_older_points() {
+    let mut rig = begun().await;
+    let earlier = rig.timeline();
+    rig.copy.fill(0..8);
+    rig.take_set().await;
+    let (then, contents) = (rig.marked_moment().await, rig.copy.contents());
+    rig.copy.fill(1..2);
+    rig.flush().await;
+    rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
+    rig.copy.fill(1..2);
+    rig.start();
+    rig.flush().await;
+    rig.timeline().prune(then).await.unwrap();
+    assert_eq!(versions_of(&earlier, 0).await, 1);
+    rig.assert_restores(then, &contents).await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_comes_though_no_session_lasts_an_hour() {
+    let rig = begun().await;
+    for forcings in 1..=3 {
+        sleep(ROUND_OF_UPKEEP / 2).await;
+        rig.copy.lead(Epoch(forcings * (Epoch::TIMELINE_GAP + 1)));
+    }
+    assert!(
+        rig.all_objects()
+            .await
+            .keys()
+            .any(|it| it.ends_with("/clock"))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_of_the_log_may_take_minutes() {
+    let store = Arc::new(ThrottledStore::new(
+        InMemory::new(),
+        ThrottleConfig::default(),
+    ));
+    let mut rig = Rig::new();
+    rig.history = owner(
+        Bucket::new("memory", store.clone(), None),
+        description(1, 1),
+    );
+    let timeline = rig.timeline();
+    for start in 0..3000 {
+        let (start, end, time) = (Position(start), Position(start + 1), UnixMs(1));
+        let object = timeline.segment_object(SegmentName { start, end, time });
+        timeline.bucket().write(&object, "x".into()).await.unwrap();
+    }
+    store.config_mut(|it| {
+        it.wait_list_per_entry = Duration::from_millis(30);
+        it.wait_list_with_delimiter_per_entry = Duration::from_millis(30);
+    });
+    assert_eq!(timeline.shard(0).await.unwrap().len(), 3000);
 }
 
 #[tokio::test(start_paused = true)]
