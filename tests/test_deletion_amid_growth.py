@@ -8,6 +8,12 @@ from harness.system import wait_until
 
 class OneNodeDown(ClusterCase):
     def test_a_deleted_accounts_mail_leaves_its_source_too(self):
+        self.check_deletion(is_added_again=False)
+
+    def test_it_does_though_the_address_is_used_again(self):
+        self.check_deletion(is_added_again=True)
+
+    def check_deletion(self, is_added_again):
         cluster, users = self.start(databases=1, users=8), [address(number) for number in range(8)]
         node = cluster.nodes[0]
         cluster.wait_healthy()
@@ -18,6 +24,8 @@ class OneNodeDown(ClusterCase):
         cluster.nodes[2].kill()
         deleted, staying, *_ = (user for user in users if cluster.database_of(user) == 1)
         wait_until(lambda: cluster.command("user delete", deleted).returncode == 0, "the deletion")
+        if is_added_again:
+            self.assertEqual(cluster.command("user add", deleted, "--password", "another").returncode, 0)
 
         def source_has(user):
             node.http("POST", "/v1/databases/0/checkpoint", f"Bearer {node.token}")

@@ -45,6 +45,40 @@ impl Former {
     }
 }
 
+impl crate::AccountHead {
+    /// Whether the database has deleted the account that an `earlier` one holds at the address.
+    pub fn has_deleted_account_of(&self, earlier: &Self) -> bool {
+        let (Ok(Some(account)), Ok(present), Ok(line), Ok(earlier_line)) = (
+            earlier.account_id(),
+            self.account_id(),
+            self.line(),
+            earlier.line(),
+        ) else {
+            return false;
+        };
+        // Only a deletion changes the line. A lost page leaves it as it was, or empty.
+        present != Some(account)
+            && (line.contains(&account) || !(line.is_empty() || line == earlier_line))
+    }
+
+    fn account_id(&self) -> Result<Option<AccountId>> {
+        let listing = self
+            .listing
+            .as_ref()
+            .map(|it| records::decode::<Listing>(&[], it));
+        let account = listing.transpose()?.filter(|it| it.alias.is_none());
+        Ok(account.as_ref().map(AccountId::of))
+    }
+
+    fn line(&self) -> Result<Vec<AccountId>> {
+        let former = self
+            .former
+            .as_ref()
+            .map(|it| records::decode::<Former>(&[], it));
+        Ok(former.transpose()?.map(|it| it.line).unwrap_or_default())
+    }
+}
+
 fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Former>> {
     records::get(pages, graveyard::TREE, &graveyard::former_key(address))
 }
