@@ -77,6 +77,11 @@ pub struct CallId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldId(pub u64);
 
+impl HoldId {
+    /// No hold has this number. A sending that names it will not wait again behind a long change.
+    pub const LAST_SENDING: Self = Self(u64::MAX);
+}
+
 /// How far an active had committed its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitPoint {

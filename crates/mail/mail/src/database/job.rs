@@ -134,10 +134,16 @@ impl Database {
         };
         let waiting = self.shares.waiting().chain(self.shares.lines.waiting());
         for id in Vec::from_iter(waiting.filter(|id| self.jobs.get(id).is_some_and(is_stale))) {
-            let Some(job) = self.jobs.get_mut(&id).filter(|it| it.call.id.is_retry) else {
-                self.finish(id, Err(Refusal::Unavailable));
-                continue;
-            };
+            match self.jobs.get(&id).is_some_and(|it| it.call.id.is_retry) {
+                true => self.refuse_by_receipt(id),
+                false => self.finish(id, Err(Refusal::Unavailable)),
+            }
+        }
+    }
+
+    /// If an earlier sending of the change has run, the job gives that one's answer instead.
+    pub(super) fn refuse_by_receipt(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.get_mut(&id) {
             (job.stage, job.is_given_up) = (Stage::RecordRefusal(Refusal::Busy), true);
             let account = job.call.request.account.key();
             self.leave_queues(id, account);

@@ -6,9 +6,10 @@
 //! up here, so that its client can be told for certain that nothing happened.
 //!
 //! A call that waits for another's long change is answered `Behind` while that gets further. Its job
-//! ends, so nothing is left of it if its sender does not ask again.
+//! ends, so nothing is left of it if its sender does not ask again. A sender that will wait no longer, and has had
+//! no answer to an earlier sending, asks for a refusal by receipt. That holds for all of its sendings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_replica::NodeId;
@@ -19,11 +20,37 @@ use super::late_changes::ChangeId;
 use super::{Database, Output, Ticket};
 use crate::account::mailbox::Mailbox;
 use crate::job::Stop;
-use crate::{AccountKey, Address, Call, CallId, Change, Operation, Query, Refusal, Request};
+use crate::{
+    AccountKey, Address, Call, CallId, Change, HoldId, Operation, Query, Refusal, Request,
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A little less than a sender waits.
 const MAX_WAIT_TO_RUN: Duration = Duration::from_secs(9);
+/// For one mailbox. Each holds a connection of a mail server, and Postfix has 20 for all its mail.
+const MAX_WAITING_DELIVERIES: usize = 8;
+
+impl Job {
+    /// Whether it waits on behalf of a mail server, which brings refused mail again.
+    fn is_waiting_delivery(&self) -> bool {
+        let request = &self.call.request;
+        let is_of_delivery = match &request.operation {
+            Operation::Query(it) => matches!(
+                it,
+                Query::Recipient
+                    | Query::RecipientOfAlias(_)
+                    | Query::Folder { .. }
+                    | Query::Names { .. }
+                    | Query::Seen { .. }
+            ),
+            Operation::Change(it) => matches!(
+                it,
+                Change::Append { .. } | Change::File { .. } | Change::Upload { .. }
+            ),
+        };
+        !self.has_run && is_of_delivery && !request.incarnation.is_some_and(|it| it.is_of_login())
+    }
+}
 
 /// For a change that has just been answered.
 pub(super) fn has_passed_long_change(
@@ -152,8 +179,22 @@ impl Database {
                 && busy.contains(&account(job))
                 && self.reached(account(job)) > job.found
         });
-        for id in Vec::from_iter(behind.map(|(&id, _)| id)) {
-            self.finish(id, Err(Refusal::Behind));
+        let behind = Vec::from_iter(behind.map(|(&id, _)| id));
+        let mut deliveries = BTreeMap::<AccountKey, usize>::new();
+        for job in self.jobs.values().filter(|it| it.is_waiting_delivery()) {
+            *deliveries.entry(account(job)).or_default() += 1;
+        }
+        for id in behind {
+            let job = &self.jobs[&id];
+            let waiting = deliveries.entry(account(job)).or_default();
+            if job.call.id.hold == Some(HoldId::LAST_SENDING) && !job.is_given_up {
+                self.refuse_by_receipt(id);
+            } else if job.is_waiting_delivery() && *waiting > MAX_WAITING_DELIVERIES {
+                *waiting -= 1;
+                self.finish(id, Err(Refusal::Unavailable));
+            } else {
+                self.finish(id, Err(Refusal::Behind));
+            }
         }
     }
 

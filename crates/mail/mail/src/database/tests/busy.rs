@@ -194,6 +194,54 @@ fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
 }
 
 #[test]
+fn only_a_few_deliveries_wait_for_one_mailbox() {
+    let (mut trio, _) = with_a_long_change_near_the_quota();
+    let delivery = Operation::Change(append(message(10)));
+    let calls = [(); 20].map(|()| trio.new_call(ANN, delivery.clone()));
+    trio.submit_together(&calls.each_ref());
+    trio.run_for(2 * TICK);
+    trio.now += Duration::from_secs(2);
+    trio.tick_active();
+    let answers = calls.map(|it| trio.take_answer(&it));
+    let count = |refusal: Refusal| {
+        answers
+            .iter()
+            .filter(|it| **it == Some(Err(refusal.clone())))
+            .count()
+    };
+    assert_eq!([Refusal::Behind, Refusal::Unavailable].map(count), [8, 12]);
+    assert_only_the_long_change_is_made(&mut trio);
+}
+
+#[test]
+fn a_last_sending_behind_a_long_change_is_refused_with_every_other_sending() {
+    let (mut trio, _) = with_a_long_change_near_the_quota();
+    let first = trio.new_call(ANN, Operation::Change(create_folder("Work")));
+    let mut last = first.clone();
+    (last.id.is_retry, last.id.hold) = (true, Some(HoldId::LAST_SENDING));
+    trio.submit_together(&[&last]);
+    trio.run_for(2 * TICK);
+    trio.now += Duration::from_secs(2);
+    trio.tick_active();
+    trio.run_for(Duration::from_secs(5));
+    assert_eq!(trio.take_answer(&last), Some(Err(Refusal::FoundBusy)));
+    assert_eq!(trio.send(first), Err(Refusal::FoundBusy));
+    assert_only_the_long_change_is_made(&mut trio);
+}
+
+#[test]
+fn a_last_sending_of_the_long_change_itself_is_not_refused() {
+    let (mut trio, mut long) = with_a_long_change_near_the_quota();
+    (long.id.is_retry, long.id.hold) = (true, Some(HoldId::LAST_SENDING));
+    trio.submit_together(&[&long]);
+    trio.now += Duration::from_secs(2);
+    trio.tick_active();
+    trio.run_for(Duration::from_secs(5));
+    assert!(matches!(trio.send(long), Ok(Answer::Copied { .. })));
+    assert_only_the_long_change_is_made(&mut trio);
+}
+
+#[test]
 fn calls_that_have_left_from_behind_a_long_change_count_as_no_crowd() {
     let (mut trio, _) = with_a_long_change();
     let creation = Operation::Change(create_folder("Work"));
