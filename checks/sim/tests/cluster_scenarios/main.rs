@@ -33,6 +33,7 @@ mod restores;
 mod retention;
 mod seeds;
 mod segment_scrub;
+mod skips;
 mod slow_machines;
 mod sources;
 mod standby;

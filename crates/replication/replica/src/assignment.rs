@@ -38,7 +38,7 @@ pub struct Assignment {
     /// unless the others have lost some of this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_at_drop: Option<NotedCommit>,
-    /// How many epochs the log had when one was last opened with no trusted copy to vouch for its end.
+    /// Rises whenever an epoch is opened with no trusted copy to vouch for the end of the log.
     /// Clients may then know UIDs and MODSEQs that no disk remembers, so those skip as this rises.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub skips: u64,

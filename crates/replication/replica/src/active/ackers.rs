@@ -226,10 +226,8 @@ impl Active {
         if !self.is_published() && (!cx.was_restored || next.was_forced_onto(cx.store.timeline())) {
             next.outnumber_placements_before(cx.store.timeline());
         }
-        // The log keeps every published epoch, so this rises even if the coordinator forgets it.
         if !self.is_published() && !self.is_vouched_for && !Sabotage::NoUidSkip.is_on() {
-            let epochs = cx.store.runs_from(Position::START).len() as u64;
-            next.skips = epochs.max(next.skips.saturating_add(1));
+            next.skips = (self.assignment).raised_skips(&cx.store.runs_from(Position::START));
         }
         if removes && next.ackers != *listed && !Sabotage::DropAckerWithoutCommit.is_on() {
             next.commit_at_drop = Some(NotedCommit::of(&cx.store, 0));
@@ -334,3 +332,15 @@ impl Active {
 
 #[cfg(test)]
 mod tests;
+
+impl Assignment {
+    /// Above every count that was published. The log keeps every published epoch, and each raised the
+    /// count by one at most. So the epochs make up for what the coordinator may have forgotten.
+    fn raised_skips(&self, log: &[candor_store::Run]) -> u64 {
+        let unpublished = log.iter().filter(|it| it.epoch > self.published_epoch);
+        match self.doubted {
+            true => (log.len() as u64).max(self.skips.saturating_add(1)),
+            false => self.skips.saturating_add(unpublished.count().max(1) as u64),
+        }
+    }
+}
