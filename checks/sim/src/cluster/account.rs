@@ -174,6 +174,7 @@ impl Account {
             (_, Err(Refusal::FolderExists)) => Told::FolderExists,
             (_, Err(Refusal::NoSuchMessage)) => Told::Content(None),
             (_, Ok(Answer::Done | Answer::Expunged(_) | Answer::FolderDeleted(_))) => Told::Done,
+            (Deed::Create, Ok(Answer::FolderCreated(..))) => Told::Done,
             (_, Ok(Answer::Hidden(kept))) => {
                 Told::Kept(kept.iter().map(|it| it.id.uid().0).collect())
             }

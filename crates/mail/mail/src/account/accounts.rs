@@ -45,6 +45,7 @@ pub(crate) fn create(
     graveyard::back_up(pages)?;
     let inbox = next_inbox(pages, now)?;
     let first_skips = u64::from(level::allows(pages, crate::OBJECT_IDS_LEVEL)?) * now.skips;
+    let salts_first_folders = level::allows(pages, crate::FOLDER_SALTS_LEVEL)?;
     let mut created = 0;
     for (address, account) in new {
         if directory::find_any(pages, address)?.is_none() {
@@ -57,6 +58,7 @@ pub(crate) fn create(
                 legal_hold: None,
                 oldest_arrivals: None,
                 first_skips,
+                salts_first_folders,
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),
@@ -81,11 +83,13 @@ pub(crate) fn create(
 
 /// Above the ids and UIDVALIDITYs that any address has had, in this timeline or an earlier one.
 pub(crate) fn next_inbox(pages: &mut dyn WritePages, now: Time) -> Result<FolderId> {
-    if graveyard::highest_folder(pages)? == FolderId(0) {
+    let is_first = graveyard::highest_folder(pages)? == FolderId(0);
+    if is_first {
         // Any start would do. This one makes it unlikely that another server has used the numbers.
         let start = now.unix_seconds.clamp(2, MAX_SEED) as u32;
         graveyard::bury(pages, None, FolderId(start - 1), Epoch(0))?;
     }
+    graveyard::skip_ids(pages, now.skips, is_first)?;
     let highest = graveyard::highest_folder(pages)?.0;
     id_after(FolderId(
         highest.saturating_add(validity::lift(now.timeline)),

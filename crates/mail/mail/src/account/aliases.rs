@@ -4,7 +4,7 @@ use candor_store::{Epoch, PAGE_BYTES, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former, name_changes};
-use crate::job::{Result, Stop};
+use crate::job::{Result, Stop, Time};
 use crate::schema::{Listing, level, records};
 use crate::{ALIASES_LEVEL, AccountId, Address, AddressUse, Alias, Answer, NameEdit, Profile};
 use crate::{NAME_FLOORS_LEVEL, Refusal, Request};
@@ -76,7 +76,7 @@ pub(crate) fn edit(
     pages: &mut dyn WritePages,
     address: &Address,
     edit: &NameEdit,
-    timeline: Epoch,
+    now: Time,
 ) -> Result<Answer> {
     let needed = match edit {
         NameEdit::Retire { .. } | NameEdit::Renumber { .. } => NAME_FLOORS_LEVEL,
@@ -88,9 +88,11 @@ pub(crate) fn edit(
     match edit {
         NameEdit::SwapAlias { from, to } => swap(pages, address, from, to)?,
         NameEdit::ExpectAliases | NameEdit::SetName { .. } => edit_naming(pages, address, edit)?,
-        &NameEdit::Retire { highest } => name_changes::retire(pages, address, highest, timeline)?,
+        &NameEdit::Retire { highest } => {
+            name_changes::retire(pages, address, highest, now.timeline)?
+        }
         &NameEdit::Renumber { above } => {
-            return name_changes::renumber(pages, address, above, timeline).map(Answer::Created);
+            return name_changes::renumber(pages, address, above, now).map(Answer::Created);
         }
     }
     Ok(Answer::Done)

@@ -3,6 +3,7 @@
 //! ```text
 //! key            value
 //! 0              the highest FolderId that any of them had, less the lift, and any that `former` does not know
+//! 0, 0           the count of skips that this id has heeded, from level 5 on. It lies in the same page
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
 //! 8              the seconds that the database has been served, as `transfer::expiry` counts them
@@ -21,22 +22,26 @@ use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
 
 use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
-use crate::folder::validity;
+use crate::folder::{skips, validity};
 use crate::job::meter::WriteMeter;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::request::receipts;
-use crate::schema::{Highest, keys, records};
+use crate::schema::{Highest, keys, level, records};
 use crate::{Address, FolderId};
 
 pub(crate) const TREE: Tree = Tree::fixed(2);
 pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
 pub(crate) const FORMER: u8 = 2;
+const HEEDED_SKIPS: &[u8] = &[0, 0];
 pub(crate) const SERVED: &[u8] = &[8];
 pub(crate) const DUE: u8 = 9;
 /// As [`highest_forgotten`]: some slots have come from a database that was forced or restored.
 pub(crate) const FORGOTTEN_BY_SOURCE: FolderId = FolderId(u32::MAX - 1);
+/// Below level 5 a login name could be freed without a record. Its account lay in another database, whose
+/// count most often began within seconds of this one's. This number lies between two skips of folder ids.
+pub(crate) const IDS_OF_UNRECORDED_NAMES: u32 = 4160;
 const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
@@ -46,6 +51,22 @@ const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
 pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
     Ok(highest.map_or(FolderId(0), |it| it.folder))
+}
+
+/// Before an account is made. Passes over the ids of accounts that have left no record.
+pub(crate) fn skip_ids(pages: &mut dyn WritePages, count: u64, is_first: bool) -> Result<()> {
+    if !level::allows(pages, crate::FOLDER_SALTS_LEVEL)? {
+        return Ok(());
+    }
+    let heeded: Option<u64> = records::get(pages, TREE, HEEDED_SKIPS)?;
+    if heeded == Some(count) {
+        return Ok(());
+    }
+    let unrecorded = u32::from(heeded.is_none() && !is_first) * IDS_OF_UNRECORDED_NAMES;
+    let last = FolderId(highest_folder(pages)?.0.saturating_add(unrecorded));
+    let steps = count.saturating_sub(heeded.unwrap_or(0));
+    bury(pages, None, skips::skipped_to(last, steps), Epoch(0))?;
+    records::put(pages, TREE, HEEDED_SKIPS, &count)
 }
 
 /// Of any deleted account, as that timeline shows it.

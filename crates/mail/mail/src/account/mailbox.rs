@@ -14,6 +14,8 @@ pub(crate) struct Mailbox<'a> {
     pub address: &'a Address,
     pub quota_bytes: Option<u64>,
     pub inbox: FolderId,
+    /// The salt of the folders that it was created with.
+    pub first_folder_salt: u64,
     pub arrival: crate::schema::Arrival,
     /// Absent until the first change. Until then the mailbox is just an empty INBOX, and any default folders.
     pub tree: Option<Tree>,
@@ -120,6 +122,7 @@ impl<'a> Mailbox<'a> {
             address,
             quota_bytes: listing.account.quota_bytes,
             inbox: listing.inbox,
+            first_folder_salt: listing.first_folder_salt(),
             arrival: listing.arrival,
             tree,
             header,

@@ -11,11 +11,14 @@ use crate::account::{directory, former, graveyard};
 use crate::folder::folders::id_after;
 use crate::folder::names::MAX_NAMES;
 use crate::folder::validity;
-use crate::job::Result;
+use crate::job::{Result, Time};
 use crate::schema::{FolderState, Past, SourceValidity, keys, records};
 use crate::{Address, FolderId, ShownValidities, UidValidity};
 
 const MAX_RENUMBERED_AT_ONCE: u32 = 256;
+/// Half of what a timeline adds at least. So an account of another database that was restored at the same
+/// time is most often above the floor, and keeps its values.
+const LEAD_OVER_EARLIER_TIMELINES: u32 = Epoch::TIMELINE_GAP / validity::LIFT_STEP_SECONDS / 2;
 
 pub(crate) fn shown(
     pages: &mut dyn ReadPages,
@@ -25,11 +28,7 @@ pub(crate) fn shown(
     let buried = graveyard::highest_shown(pages, timeline)?;
     let by_earlier_holders = match former::highest_shown(pages, address, timeline)? {
         Some(own) => own.max(buried),
-        None => match graveyard::highest_forgotten(pages)? {
-            // That source still had its records of deletions, and they came along.
-            graveyard::FORGOTTEN_BY_SOURCE => 0,
-            forgotten => forgotten.0.min(buried),
-        },
+        None => shown_without_record(pages, buried, timeline)?,
     };
     let mut by_any_account = by_earlier_holders.max(buried);
     if let Some(mailbox) = Mailbox::find(pages, address)? {
@@ -40,6 +39,17 @@ pub(crate) fn shown(
     Ok(ShownValidities {
         by_earlier_holders: (by_earlier_holders > 0).then_some(UidValidity(by_earlier_holders)),
         by_any_account: UidValidity(by_any_account),
+    })
+}
+
+/// The highest value of any holder of which an address may have no record, or zero.
+fn shown_without_record(pages: &mut dyn ReadPages, buried: u32, timeline: Epoch) -> Result<u32> {
+    // A forcing or a restore may have undone the holder, here or before the address moved here.
+    let undone = buried.saturating_sub(LEAD_OVER_EARLIER_TIMELINES);
+    Ok(match graveyard::highest_forgotten(pages)? {
+        graveyard::FORGOTTEN_BY_SOURCE => undone,
+        forgotten if timeline == Epoch(0) => forgotten.0.min(buried),
+        forgotten => forgotten.0.clamp(undone, buried),
     })
 }
 
@@ -58,10 +68,12 @@ pub(crate) fn renumber(
     pages: &mut dyn WritePages,
     address: &Address,
     above: UidValidity,
-    timeline: Epoch,
+    now: Time,
 ) -> Result<u32> {
     let mut mailbox = Mailbox::open(pages, address)?;
-    let tree = mailbox.ensure_tree(pages)?;
+    let (tree, timeline) = (mailbox.ensure_tree(pages)?, now.timeline);
+    mailbox.id_salt = mailbox.arrival.skips(now.skips);
+    mailbox.skip_folder_ids(pages)?;
     let (listing, mut past) = (
         directory::require(pages, address)?,
         Past::read(pages, tree)?,

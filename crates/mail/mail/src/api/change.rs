@@ -25,7 +25,7 @@ pub enum Change {
     SetQuota { bytes: Option<u64> },
     /// `Done`. Its mail goes too.
     DeleteAccount,
-    /// `Done`. Missing parents are created too.
+    /// `FolderCreated`, or `Done` below level 5. Missing parents are created too.
     CreateFolder { name: String, uses: Uses },
     /// `FolderDeleted`. Its mail goes too, but the folders under it stay.
     DeleteFolder { name: String },

@@ -5,10 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Address, Folder, Incarnation};
+use super::{Address, Folder, FolderId, Incarnation};
 
 /// Below this, no id may be shown.
 pub const OBJECT_IDS_LEVEL: u64 = 4;
+/// From this level on a new folder has a *salt*: the count of skips when it was made. That tells it from
+/// a folder that had its number in commits that were forgotten.
+pub const FOLDER_SALTS_LEVEL: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ObjectId {
@@ -33,11 +36,21 @@ impl fmt::Display for ObjectId {
 }
 
 impl Incarnation {
-    pub fn folder_object_id(&self, account: &Address, folder: &Folder) -> ObjectId {
+    pub fn folder_object_id(&self, account: &Address, folder: &Folder, salt: u64) -> ObjectId {
         // Any other folder gets a new id when a transfer begins its UIDs again. And it may get a new
         // UIDVALIDITY by a rename, which must not show here.
         let validity = u64::from(folder.id == self.inbox) * u64::from(folder.uid_validity.0);
-        ObjectId::Folder(self.hash_with(account, &[folder.id.0.into(), validity]))
+        self.hash_folder(account, [folder.id.0.into(), validity, salt])
+    }
+
+    /// The same, for a folder that is not INBOX.
+    pub fn new_folder_object_id(&self, account: &Address, id: FolderId, salt: u64) -> ObjectId {
+        self.hash_folder(account, [id.0.into(), 0, salt])
+    }
+
+    fn hash_folder(&self, account: &Address, numbers: [u64; 3]) -> ObjectId {
+        // A folder without a salt keeps the id that level 4 has shown.
+        ObjectId::Folder(self.hash_with(account, numbers.strip_suffix(&[0]).unwrap_or(&numbers)))
     }
 
     /// Apps keep these, so what goes in must never change.

@@ -138,4 +138,8 @@ pub enum Query {
     ShownValidities,
     /// `MissingCommits`: those of them that the database's log has given up. From level 5 on.
     MissingCommits(Vec<CommitPoint>),
+    /// `FoldersWithSalts`. Otherwise like `Folders`. From level 5 on.
+    FoldersWithSalts { names: Vec<String> },
+    /// `OpenedWithSalt`. Otherwise like `Open`, or like `Select` if it claims. From level 5 on.
+    OpenWithSalt { name: String, claims_recent: bool },
 }

@@ -131,6 +131,10 @@ pub enum Answer {
     UidHistory(UidHistory),
     ShownValidities(ShownValidities),
     MissingCommits(Vec<CommitPoint>),
+    /// These three have each folder's salt. See [`FOLDER_SALTS_LEVEL`].
+    FolderCreated(FolderId, u64),
+    FoldersWithSalts(Vec<Folder>, Vec<u64>),
+    OpenedWithSalt(Opened, u64),
 }
 
 /// What has become of an account that existed at some time.

@@ -47,7 +47,7 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
         Answer::SaveDates { dates, .. } => size_of_val(&dates[..]),
         Answer::Summaries(it) => it.found.iter().map(|it| it.bytes.len()).sum(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
-        Answer::Folders(folders) => (folders.iter())
+        Answer::Folders(folders) | Answer::FoldersWithSalts(folders, _) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())
             .sum(),
         Answer::Origins(origins) => (origins.iter())

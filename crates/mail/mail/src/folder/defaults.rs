@@ -17,7 +17,7 @@ pub(crate) struct FirstFolder {
     pub is_subscribed: bool,
 }
 
-fn first_folders(inbox: FolderId, defaults: Vec<DefaultFolder>) -> Vec<FirstFolder> {
+fn first_folders(inbox: FolderId, salt: u64, defaults: Vec<DefaultFolder>) -> Vec<FirstFolder> {
     let first = DefaultFolder {
         name: INBOX.into(),
         uses: Uses::NONE,
@@ -26,12 +26,16 @@ fn first_folders(inbox: FolderId, defaults: Vec<DefaultFolder>) -> Vec<FirstFold
     let numbered = [first].into_iter().chain(defaults).zip(inbox.0..=u32::MAX);
     Vec::from_iter(numbered.map(|(it, id)| FirstFolder {
         name: it.name,
-        named: Named::new(FolderId(id), it.uses),
+        named: Named::new(FolderId(id), it.uses, salt),
         is_subscribed: it.is_subscribed,
     }))
 }
 
 impl Listing {
+    pub fn first_folder_salt(&self) -> u64 {
+        u64::from(self.salts_first_folders) * self.first_skips
+    }
+
     pub fn first_header(&self) -> Result<Header> {
         let mut header = Header {
             messages: 0,
@@ -60,7 +64,8 @@ impl Listing {
     /// `tree` is new, and becomes the account's.
     pub fn move_folders_to(&mut self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
         self.root = Some(tree.root());
-        for folder in first_folders(self.inbox, std::mem::take(&mut self.default_folders)) {
+        let defaults = std::mem::take(&mut self.default_folders);
+        for folder in first_folders(self.inbox, self.first_folder_salt(), defaults) {
             folder.named.add(pages, tree, &folder.name)?;
             if folder.is_subscribed {
                 tree.put(pages, &NameList::Subscriptions.key(&folder.name), &[])?;
@@ -81,7 +86,7 @@ impl Mailbox<'_> {
             true => directory::require(pages, self.address)?.default_folders,
             false => Vec::new(),
         };
-        Ok(first_folders(self.inbox, defaults))
+        Ok(first_folders(self.inbox, self.first_folder_salt, defaults))
     }
 
     /// Before a change that expects whatever is not INBOX to be in the tree.

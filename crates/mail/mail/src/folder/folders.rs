@@ -134,6 +134,7 @@ impl Mailbox<'_> {
                 _ = self.tree()?.delete_range(pages, range, usize::MAX)?;
             }
             named.id = id_after(self.header.last_folder)?;
+            named.id_salt = self.new_folder_salt(pages)?;
             self.header.last_folder = named.id;
             records::put(
                 pages,
@@ -148,6 +149,11 @@ impl Mailbox<'_> {
     pub fn folder_named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<FolderState> {
         let named = self.named(pages, &canonical_name(name))?;
         self.folder(pages, named.ok_or(Refusal::NoSuchFolder)?.id)
+    }
+
+    pub fn salt_of(&self, pages: &mut dyn ReadPages, folder: &Folder) -> Result<u64> {
+        let named = self.named(pages, &folder.name)?;
+        Ok(named.ok_or(Refusal::NoSuchFolder)?.id_salt)
     }
 
     pub fn describe_folder(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Folder> {

@@ -67,11 +67,12 @@ impl Tally {
 }
 
 impl Named {
-    pub fn new(id: FolderId, uses: Uses) -> Self {
+    pub fn new(id: FolderId, uses: Uses, id_salt: u64) -> Self {
         Self {
             id,
             uses,
             has_no_use: false,
+            id_salt,
         }
     }
 
@@ -107,19 +108,19 @@ impl Mailbox<'_> {
         pages: &mut dyn WritePages,
         requested: &str,
         uses: Uses,
-    ) -> Result<()> {
+    ) -> Result<Named> {
         let name = new_name(requested)?;
         if self.named(pages, &name)?.is_some() {
             return Err(Refusal::FolderExists.into());
         }
         self.create_parents(pages, &name)?;
-        self.add_folder(pages, &name, uses)?;
-        self.save(pages)
+        let named = self.add_folder(pages, &name, uses)?;
+        self.save(pages).map(|()| named)
     }
 
     pub fn set_uses(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
         let name = canonical_name(name);
-        let Named { id, .. } = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
+        let named = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
         let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
         let defies_name = uses == Uses::NONE && Uses::usual_for(&name) != Uses::NONE;
         let has_no_use = defies_name && level::allows(pages, NO_USE_LEVEL)?;
@@ -128,9 +129,9 @@ impl Mailbox<'_> {
             tree,
             &key,
             &Named {
-                id,
                 uses,
                 has_no_use,
+                ..named
             },
         )?;
         let keeps_use = |it: &ListedName| it.name == name && it.uses != Uses::NONE;
@@ -152,7 +153,12 @@ impl Mailbox<'_> {
         Ok(())
     }
 
-    pub fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
+    pub fn add_folder(
+        &mut self,
+        pages: &mut dyn WritePages,
+        name: &str,
+        uses: Uses,
+    ) -> Result<Named> {
         let tree = self.ensure_tree(pages)?;
         self.skip_folder_ids(pages)?;
         let before = self.header.folders;
@@ -160,7 +166,14 @@ impl Mailbox<'_> {
         disk_space::require_for_names(pages, before, self.header.folders)?;
         let id = id_after(self.header.last_folder)?;
         self.header.last_folder = id;
-        Named::new(id, uses).add(pages, tree, name)
+        let named = Named::new(id, uses, self.new_folder_salt(pages)?);
+        named.add(pages, tree, name)?;
+        if let Some(last) = self.uncounted_validity_of(pages, name)? {
+            let mut folder = FolderState::new(id);
+            folder.raised_validity = self.validity_above(pages, last)?;
+            folder.save(pages, tree)?;
+        }
+        Ok(named)
     }
 }
 

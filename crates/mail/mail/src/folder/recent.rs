@@ -71,8 +71,17 @@ impl Claims {
                 }
             }
         };
-        if let Answer::Opened(opened) = &mut reply.answer {
-            let is_claiming = matches!(request.operation, Operation::Query(Query::Select { .. }));
+        if let Answer::Opened(opened) | Answer::OpenedWithSalt(opened, _) = &mut reply.answer {
+            let is_claiming = matches!(
+                request.operation,
+                Operation::Query(
+                    Query::Select { .. }
+                        | Query::OpenWithSalt {
+                            claims_recent: true,
+                            ..
+                        }
+                )
+            );
             let (uids, first) = (&opened.uids, &mut opened.first_recent);
             decide(opened.folder.id, uids, first, is_claiming);
             opened.folder.recent = uids.range_cardinality(first.0..) as u32;
@@ -92,7 +101,7 @@ impl Claims {
     ) -> Result<()> {
         let folders = match answer {
             Answer::Folder(folder) => std::slice::from_mut(folder),
-            Answer::Folders(folders) => folders,
+            Answer::Folders(folders) | Answer::FoldersWithSalts(folders, _) => folders,
             _ => return Ok(()),
         };
         for folder in folders.iter_mut().filter(|folder| folder.recent > 0) {

@@ -9,15 +9,25 @@ use candor_store::WritePages;
 use crate::account::mailbox::Mailbox;
 use crate::job::Result;
 use crate::job::stop::increase;
-use crate::schema::{FolderState, Past};
-use crate::{ModSeq, Uid};
+use crate::schema::{FolderState, Past, level};
+use crate::{FolderId, ModSeq, Uid};
 
 /// For each step of the count.
 pub const SKIPPED_UIDS: u32 = 1 << 16;
 const SKIPPED_MODSEQS: u64 = 1 << 20;
 const SKIPPED_FOLDER_IDS: u64 = 128;
-/// A quarter of the UIDVALIDITYs that an address has in one timeline.
-const MAX_SKIPPED_FOLDER_IDS: u32 = 1 << 17;
+/// A restored coordinator can raise the count by thousands at once, and an address has only 524,288
+/// UIDVALIDITYs in one timeline. So the steps beyond these skip fewer.
+const FULL_FOLDER_STEPS: u64 = 256;
+const SKIPPED_FOLDER_IDS_LATER: u64 = 8;
+
+/// The last id that counts as used after so many steps. Each further step gives a higher one.
+pub(crate) fn skipped_to(last: FolderId, steps: u64) -> FolderId {
+    let full = steps.min(FULL_FOLDER_STEPS);
+    let later = (steps - full).saturating_mul(SKIPPED_FOLDER_IDS_LATER);
+    let skipped = later.saturating_add(full * SKIPPED_FOLDER_IDS);
+    FolderId(last.0 + skipped.min(u64::from(u32::MAX - last.0) / 2) as u32)
+}
 
 /// Whether a skip may lie between two MODSEQs of a folder. The earlier one may have been forgotten.
 pub fn may_have_skipped(from: ModSeq, to: ModSeq) -> bool {
@@ -48,11 +58,17 @@ impl FolderState {
         self
     }
 
-    /// What the next arrival gets. A skip never takes more than half of the UIDs that are left.
+    /// What the next arrival gets. Once a skip has taken half of the UIDs that are left, its further
+    /// steps are shorter. It always leaves a quarter.
     pub fn next_uid(&self) -> Uid {
         let steps = self.skips.modseqs.saturating_sub(self.skips.uids);
-        let most = u64::from(u32::MAX - self.uid_next.0) / 2;
-        Uid(self.uid_next.0 + steps.saturating_mul(SKIPPED_UIDS.into()).min(most) as u32)
+        let (half, step) = (
+            u64::from(u32::MAX - self.uid_next.0) / 2,
+            u64::from(SKIPPED_UIDS),
+        );
+        let full = steps.min(half.div_ceil(step));
+        let later = (steps - full).saturating_mul((half / 2).isqrt());
+        Uid(self.uid_next.0 + ((full * step).min(half) + later.min(half / 2)) as u32)
     }
 
     /// The caller has checked that the folder has room.
@@ -64,6 +80,11 @@ impl FolderState {
 }
 
 impl Mailbox<'_> {
+    /// What a folder that is made now gets as its `Named::id_salt`.
+    pub fn new_folder_salt(&self, pages: &mut dyn WritePages) -> Result<u64> {
+        Ok(u64::from(level::allows(pages, crate::FOLDER_SALTS_LEVEL)?) * self.id_salt)
+    }
+
     /// Before a change takes a folder's id or a UIDVALIDITY.
     pub fn skip_folder_ids(&mut self, pages: &mut dyn WritePages) -> Result<()> {
         let steps = self.id_salt.saturating_sub(self.header.folder_skips);
@@ -73,9 +94,7 @@ impl Mailbox<'_> {
         // Without this record, the gap would pass for folders that an earlier release has deleted.
         let tree = self.ensure_tree(pages)?;
         Past::edit(pages, tree, |_| {})?;
-        let last = &mut self.header.last_folder.0;
-        let most = MAX_SKIPPED_FOLDER_IDS.min((u32::MAX - *last) / 2);
-        *last += steps.saturating_mul(SKIPPED_FOLDER_IDS).min(most.into()) as u32;
+        self.header.last_folder = skipped_to(self.header.last_folder, steps);
         self.header.folder_skips = self.id_salt;
         self.save(pages)
     }

@@ -1,8 +1,12 @@
 //! The names that folders have given up, so that a folder that is renamed to one of them never lowers
 //! its UIDVALIDITY (RFC 9051, 2.3.1.1).
 //!
-//! Each name gets a key. But a client can use names without end, so those beyond [`MAX_KEYED`] share one
-//! floor, which may tell too high a value, never too low a one.
+//! Each name gets a key. But a client can use names without end, so those beyond [`MAX_KEYED`] share
+//! [`SHARED_KEYS`] keys, which may tell too high a value, never too low a one. Below level 5, or on a full
+//! disk, they all share one floor.
+//!
+//! A transfer can bring a value that is too high for the account to count on from it. The next folder of
+//! that name is raised above it by [`Mailbox::validity_above`].
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Key, Tree};
@@ -10,15 +14,53 @@ use twox_hash::XxHash3_64;
 
 use crate::UidValidity;
 use crate::account::accounts::MAX_SEED;
+use crate::account::mailbox::Mailbox;
+use crate::account::{directory, disk_space};
 use crate::folder::validity;
-use crate::job::Result;
-use crate::schema::{FolderState, Left, Vacated, keys, records};
+use crate::job::{Result, Stop};
+use crate::schema::{FolderState, Left, Vacated, keys, level, records};
 
 /// Their keys fill about ten pages.
 pub(crate) const MAX_KEYED: u32 = 4096;
 
+const SHARED_KEYS: u64 = 1 << 14;
+const SHARED_KEYS_LEVEL: u64 = 5;
+const KEY_BYTES: u64 = 64;
+/// Far more values than an address has in one timeline.
+const RAISING_STEP: u32 = 1 << 24;
+
 fn key(name: &str) -> Key {
     keys::vacated(XxHash3_64::oneshot(name.as_bytes()))
+}
+
+fn shared_key(name: &str) -> Key {
+    keys::vacated(XxHash3_64::oneshot(name.as_bytes()) % SHARED_KEYS)
+}
+
+/// False if the name must share the floor instead.
+fn note_shared(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    name: &str,
+    folder: &FolderState,
+) -> Result<bool> {
+    if !level::allows(pages, SHARED_KEYS_LEVEL)? {
+        return Ok(false);
+    }
+    let mut left: Left = match records::get(pages, tree, &shared_key(name))? {
+        Some(left) => left,
+        None => match disk_space::require(pages, KEY_BYTES) {
+            Err(Stop::Refused(_)) => return Ok(false),
+            room => room.and_then(|()| records::blank())?,
+        },
+    };
+    let own = validity::original(folder);
+    match rank(own) {
+        Some(rank) => left.highest = left.highest.max(rank),
+        None if left.last.is_some_and(|it| it.1.0 > own.0) => {}
+        None => left.last = Some((folder.id, own)),
+    }
+    records::put(pages, tree, &shared_key(name), &left).map(|()| true)
 }
 
 /// A transfer can bring a value that no fresh one is above, or that a timeline's shift wraps around.
@@ -45,7 +87,9 @@ impl Vacated {
         let own = validity::original(folder);
         let known: Option<Left> = records::get(pages, tree, &key(name))?;
         if known.is_none() && self.keyed >= MAX_KEYED {
-            self.floor = self.floor.max(rank(own).or(Some(0)));
+            if !note_shared(pages, tree, name, folder)? {
+                self.floor = self.floor.max(rank(own).or(Some(0)));
+            }
             return Ok(());
         }
         self.keyed += u32::from(known.is_none());
@@ -68,8 +112,10 @@ impl Vacated {
         has_transferred_parted: bool,
     ) -> Result<bool> {
         let Some(left) = records::get::<Left>(pages, tree, &key(name))? else {
-            // The floor does not say which folder left.
-            return Ok(self.floor > tolerated(folder, has_transferred_parted));
+            // Neither says which folder left.
+            let shared: Option<Left> = records::get(pages, tree, &shared_key(name))?;
+            let floor = self.floor.max(shared.map(|it| it.highest));
+            return Ok(floor > tolerated(folder, has_transferred_parted));
         };
         let own = validity::original(folder);
         Ok(match left.last {
@@ -82,5 +128,53 @@ impl Vacated {
             None if left.highest == 0 => true,
             last => Some(left.highest) > tolerated(folder, last.is_some()),
         })
+    }
+}
+
+impl Mailbox<'_> {
+    /// The value with which the last folder left `name`, if it is shown above all that the account has counted.
+    pub fn uncounted_validity_of(
+        &self,
+        pages: &mut dyn ReadPages,
+        name: &str,
+    ) -> Result<Option<UidValidity>> {
+        let left = match records::get::<Left>(pages, self.tree()?, &key(name))? {
+            None => records::get(pages, self.tree()?, &shared_key(name))?,
+            own => own,
+        };
+        let counted = UidValidity(self.header.last_folder.0);
+        match left.and_then(|it| it.last) {
+            // Below that level the header does not say which timeline shows the values.
+            Some((_, last))
+                if last.0 > counted.0 && level::allows(pages, crate::UID_HISTORY_LEVEL)? =>
+            {
+                Ok((self.shown(pages, last)? > self.shown(pages, counted)?).then_some(last))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The value that was counted last, raised above `uncounted`. `None` if 32 bits have no such value.
+    ///
+    /// It is raised by whole steps, so it is as unique as the count is. The next number after `uncounted`
+    /// would not be: another account of this name may have had the same transfer.
+    pub fn validity_above(
+        &self,
+        pages: &mut dyn ReadPages,
+        uncounted: UidValidity,
+    ) -> Result<Option<UidValidity>> {
+        let mut candidates = (self.header.last_folder.0..=u32::MAX).step_by(RAISING_STEP as usize);
+        let Some(raised) = candidates.find(|&it| it > uncounted.0).map(UidValidity) else {
+            return Ok(None);
+        };
+        Ok((self.shown(pages, raised)? > self.shown(pages, uncounted)?).then_some(raised))
+    }
+
+    fn shown(&self, pages: &mut dyn ReadPages, original: UidValidity) -> Result<u32> {
+        let timeline = match self.header.timeline == self.arrival.own_timeline {
+            true => self.arrival.arrived_in,
+            false => self.header.timeline,
+        };
+        Ok((directory::require(pages, self.address)?.validity(original, timeline)).0)
     }
 }

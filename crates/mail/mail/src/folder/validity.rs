@@ -20,14 +20,17 @@
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages};
 
+use crate::account::accounts::MAX_SEED;
 use crate::account::directory;
 use crate::job::Result;
 use crate::schema::{Arrival, FolderState, LastValidity, Listing};
-use crate::{Address, Answer, UidValidity};
+use crate::{Address, Answer, FolderId, UidValidity};
 
 /// A timeline's epoch follows the clock. So two that begin from one state within the same step of so
 /// many seconds have the same lift.
 pub const LIFT_STEP_SECONDS: u32 = 8;
+/// Leaves room for new folders and for later timelines.
+const MAX_LIFTED: u32 = 7 << 29;
 
 /// Timelines are `Epoch::TIMELINE_GAP` apart, so this leaves each of them 524,288 values for an
 /// address. It takes an eighth of all values at most, and the rest are free for transfers.
@@ -80,6 +83,24 @@ impl Listing {
         UidValidity(shown.0.wrapping_sub(self.shift(timeline)))
     }
 
+    /// The account's count, once a transfer has brought the value `shown`.
+    ///
+    /// A timeline that was given up may have had the same transfer, and counted on from there. So this
+    /// one counts on from that value as it would show it, had it kept the transfer.
+    pub fn count_past_transfer(
+        &self,
+        last: FolderId,
+        shown: UidValidity,
+        timeline: Epoch,
+    ) -> FolderId {
+        let original = self.original_validity(shown, timeline).0;
+        if original <= last.0 || u64::from(original) > MAX_SEED {
+            return last;
+        }
+        let room = MAX_LIFTED.saturating_sub(shown.0);
+        FolderId(original + lift(self.arrival.timeline(timeline)).min(room))
+    }
+
     /// From now on the timeline `to` shows the values that `from` has shown.
     pub fn restamp(&mut self, from: Epoch, to: Epoch) {
         (self.validity_shift, self.validity_stamp) = (self.shift(from), Some(to));
@@ -122,11 +143,15 @@ pub(crate) fn update(
 ) -> Result<()> {
     let originals = match answer {
         Answer::Folder(folder) => vec![&mut folder.uid_validity],
-        Answer::Folders(folders) => folders.iter_mut().map(|it| &mut it.uid_validity).collect(),
+        Answer::Folders(folders) | Answer::FoldersWithSalts(folders, _) => {
+            folders.iter_mut().map(|it| &mut it.uid_validity).collect()
+        }
         Answer::Origins(origins) => (origins.iter_mut())
             .map(|it| &mut it.folder.uid_validity)
             .collect(),
-        Answer::Opened(opened) => vec![&mut opened.folder.uid_validity],
+        Answer::Opened(opened) | Answer::OpenedWithSalt(opened, _) => {
+            vec![&mut opened.folder.uid_validity]
+        }
         Answer::Appended { uid_validity, .. } | Answer::Copied { uid_validity, .. } => {
             vec![uid_validity]
         }

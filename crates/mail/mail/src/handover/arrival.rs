@@ -47,6 +47,7 @@ impl Listing {
             legal_hold: _,
             oldest_arrivals: _,
             first_skips: _,
+            salts_first_folders: _,
             is_partial: _,
             alias: _,
             default_folders: _,

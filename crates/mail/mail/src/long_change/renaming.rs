@@ -104,10 +104,15 @@ impl Renaming {
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
         let own = validity::original(&before);
         let (vacated, has_parted) = (&past.vacated, past.has_parted);
-        if (is_shared || vacated.bars(pages, tree, new, &before, has_parted)?)
+        let uncounted = mailbox.uncounted_validity_of(pages, new)?;
+        let would_fall = uncounted.is_some_and(|it| it.0 > own.0);
+        if (is_shared || would_fall || vacated.bars(pages, tree, new, &before, has_parted)?)
             && let Ok(next) = id_after(mailbox.header.last_folder)
         {
             (mailbox.header.last_folder, fresh) = (next, Some(UidValidity(next.0)));
+            if let Some(uncounted) = uncounted {
+                fresh = mailbox.validity_above(pages, uncounted)?.or(fresh);
+            }
             mailbox.save(pages)?;
         }
         match &mut folder.origin {

@@ -82,7 +82,7 @@ pub(super) fn apply(
             accounts::delete(pages, address, now, is_quarantined)?
         }
         Change::EditNames(edit) => {
-            return aliases::edit(pages, address, edit, now.timeline).map(Some);
+            return aliases::edit(pages, address, edit, now).map(Some);
         }
         Change::ReviveAccount { was, locked } => {
             let revival = former::revive(pages, address, (*was, locked), now)?;
@@ -103,7 +103,12 @@ pub(super) fn apply(
             }
             return Ok(Some(Answer::Revival(revival)));
         }
-        Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
+        Change::CreateFolder { name, uses } => {
+            let named = open(pages)?.create_folder(pages, name, *uses)?;
+            if level::allows(pages, crate::FOLDER_SALTS_LEVEL)? {
+                return Ok(Some(Answer::FolderCreated(named.id, named.id_salt)));
+            }
+        }
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
             mailbox.store_default_folders(pages)?;

@@ -126,6 +126,19 @@ pub(crate) fn query(
         Query::Open { name } | Query::Select { name } => {
             Answer::Opened(open(pages)?.open_folder(pages, name, skips)?)
         }
+        Query::FoldersWithSalts { names } => {
+            let mailbox = open(pages)?;
+            let folders = mailbox.describe_folders(pages, names)?;
+            let salts = folders.iter().map(|it| mailbox.salt_of(pages, it));
+            let salts = salts.collect::<Result<_>>()?;
+            Answer::FoldersWithSalts(folders, salts)
+        }
+        Query::OpenWithSalt { name, .. } => {
+            let mailbox = open(pages)?;
+            let opened = mailbox.open_folder(pages, name, skips)?;
+            let salt = mailbox.salt_of(pages, &opened.folder)?;
+            Answer::OpenedWithSalt(opened, salt)
+        }
         &Query::Expunges { folder, after } => {
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, folder)?;

@@ -66,6 +66,8 @@ record! {
         2 => uses: Uses,
         /// It was told to have none, so its name gives it none. From level 5 on.
         3 => has_no_use: bool,
+        /// Level 5. It goes into its MAILBOXID. See [`crate::FOLDER_SALTS_LEVEL`].
+        4 => id_salt: u64,
     }
 
     #[derive(Clone, Copy, Debug, PartialEq)]
@@ -88,7 +90,7 @@ record! {
         14 => recent: u64,
         15 => origin: Option<Origin>,
         16 => skips: Skips,
-        /// What a rename gave it in place of its id.
+        /// What it got in place of its id, so as to be above the earlier folders of its name.
         17 => raised_validity: Option<UidValidity>,
         /// Level 3. Its flags and MODSEQs are in runs, and not in its entries and their index.
         18 => has_runs: bool,

@@ -63,6 +63,7 @@ pub(crate) enum Effect {
     Revival(Revival),
     Filed(Vec<Uid>),
     Expunged(UidSet),
+    FolderCreated(FolderId, u64),
 }
 
 /// A refusal that holds for every sending of a change.
@@ -102,6 +103,7 @@ variants!(Effect {
     9 => Revival(1 => revival),
     20 => Filed(1 => uids),
     21 => Expunged(1 => uids),
+    25 => FolderCreated(1 => folder, 2 => salt),
 });
 
 variants!(Reason {
@@ -158,6 +160,7 @@ impl Receipt {
             Answer::Revival(revival) => Effect::Revival(revival),
             Answer::Filed(uids) => Effect::Filed(uids),
             Answer::Expunged(uids) => Effect::Expunged(uids),
+            Answer::FolderCreated(folder, salt) => Effect::FolderCreated(folder, salt),
             _ => return Err(Stop::broken("no receipt can hold a change's answer")),
         }))
     }
@@ -200,6 +203,7 @@ impl From<Effect> for Answer {
             Effect::Revival(revival) => Self::Revival(revival),
             Effect::Filed(uids) => Self::Filed(uids),
             Effect::Expunged(uids) => Self::Expunged(uids),
+            Effect::FolderCreated(folder, salt) => Self::FolderCreated(folder, salt),
         }
     }
 }

@@ -42,6 +42,8 @@ record! {
         41 => oldest_arrivals: Option<super::OldestArrivals>,
         /// Level 4. The count of skips when it was created.
         42 => first_skips: u64,
+        /// Level 5. That count is the salt of its first folders.
+        11 => salts_first_folders: bool,
     }
 
     /// Level 3. How far the conversion of the mailboxes has got.

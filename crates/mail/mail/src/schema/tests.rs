@@ -59,7 +59,7 @@ fn a_record_with_an_unknown_field_or_variant_is_refused() {
     let field_15 = [15 << 3, 1];
     let with_field = |known: Vec<u8>| [&known[..], &field_15].concat();
     let refusals = [
-        Named::decode(&with_field(bytes_of(&Named::new(id, uses)))).err(),
+        Named::decode(&with_field(bytes_of(&Named::new(id, uses, 0)))).err(),
         Entry::decode(&with_field(bytes_of(&entry()))).err(),
         u64::decode(&with_field(bytes_of(&5_u64))).err(),
         // Within the tally of a header, and as a kind of owner.

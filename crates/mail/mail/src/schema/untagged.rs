@@ -162,7 +162,7 @@ layouts! {
             inbox: FolderId(inbox),
             summaries: None,
             legal_hold: None,
-            oldest_arrivals: None, first_skips: 0,
+            oldest_arrivals: None, first_skips: 0, salts_first_folders: false,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             timeline: Epoch(from.take()?),
@@ -227,7 +227,7 @@ layouts! {
         has_long_change: from.take()?,
         last_login_day: 0, folder_skips: 0, timeline: Epoch(0),
     };
-    Named = |from| Self::new(FolderId(from.take()?), Uses(from.take()?));
+    Named = |from| Self::new(FolderId(from.take()?), Uses(from.take()?), 0);
     FolderState = |from| Self {
         id: FolderId(from.take()?),
         uid_next: Uid(from.take()?),

@@ -33,4 +33,5 @@ mod tails;
 mod timelines;
 mod traffic;
 mod transfers;
+mod unique_ids;
 mod validities;

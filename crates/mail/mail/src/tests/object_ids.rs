@@ -16,11 +16,17 @@ impl Lone {
         }
     }
 
-    fn folder_object_id(&mut self, name: &str) -> ObjectId {
+    pub(super) fn folder_object_id(&mut self, name: &str) -> ObjectId {
         let Ok(Answer::Account(_, login)) = self.ask(ANN, Query::Account) else {
             panic!("no account");
         };
-        login.folder_object_id(&address(ANN), &self.open(ANN, name).folder)
+        let names = vec![name.to_owned()];
+        match self.ask(ANN, Query::FoldersWithSalts { names }) {
+            Ok(Answer::FoldersWithSalts(folders, salts)) => {
+                login.folder_object_id(&address(ANN), &folders[0], salts[0])
+            }
+            other => panic!("{other:?}"),
+        }
     }
 
     /// One message alone, and two in a batch.
@@ -127,7 +133,6 @@ fn no_folder_gets_the_id_or_the_uidvalidity_of_one_that_was_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "the MAILBOXID came again")]
 fn no_folder_gets_the_id_of_one_of_very_many_that_were_forgotten() {
     let mut ids = BTreeSet::new();
     for (skips, count) in [(0, 300), (1, 1)] {

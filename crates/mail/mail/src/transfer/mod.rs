@@ -11,7 +11,6 @@ pub(crate) mod past_transfers;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
-use crate::account::accounts::MAX_SEED;
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
@@ -133,10 +132,8 @@ impl Transfer<'_, '_> {
         let mut listing = directory::require(pages, self.address)?;
         let validity = listing.original_validity(shown, self.now.timeline);
         // Later folders, and later accounts of this name, get higher UIDVALIDITYs.
-        if u64::from(validity.0) <= MAX_SEED {
-            let last = &mut self.mailbox.header.last_folder;
-            last.0 = last.0.max(validity.0);
-        }
+        let last = &mut self.mailbox.header.last_folder;
+        *last = listing.count_past_transfer(*last, shown, self.now.timeline);
         if self.mailbox.named(pages, &name)?.is_none() {
             self.mailbox.add_folder(pages, &name, Uses::NONE)?;
         }

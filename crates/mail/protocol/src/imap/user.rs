@@ -57,15 +57,20 @@ impl<S: MailService> User<S> {
     }
 
     /// As a response code or an item of STATUS.
-    pub fn mailbox_id(&self, folder: &candor_mail::Folder) -> String {
+    pub fn mailbox_id(&self, folder: &candor_mail::Folder, salt: u64) -> String {
         format!(
             "MAILBOXID ({})",
-            self.incarnation.folder_object_id(&self.account, folder)
+            self.incarnation
+                .folder_object_id(&self.account, folder, salt)
         )
     }
 
     pub fn has_object_ids(&self) -> bool {
         self.service.level() >= candor_mail::OBJECT_IDS_LEVEL
+    }
+
+    pub fn has_folder_salts(&self) -> bool {
+        self.service.level() >= candor_mail::FOLDER_SALTS_LEVEL
     }
 
     pub fn has_checked_changes(&self) -> bool {

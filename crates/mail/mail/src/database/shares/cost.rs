@@ -43,7 +43,9 @@ pub fn of_reply(reply: &Reply) -> Duration {
         Answer::SaveDates { dates, .. } => dates.len() as u64 * RECORD_NANOS,
         Answer::EmailIds { ids, .. } => ids.len() as u64 * RECORD_NANOS,
         Answer::Names(names) => names.len() as u64 * RECORD_NANOS,
-        Answer::Folders(folders) => folders.len() as u64 * RECORD_NANOS,
+        Answer::Folders(folders) | Answer::FoldersWithSalts(folders, _) => {
+            folders.len() as u64 * RECORD_NANOS
+        }
         _ => 0,
     };
     let news = match &reply.news {

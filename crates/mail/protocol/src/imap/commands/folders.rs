@@ -56,9 +56,16 @@ pub async fn change(
         _ => None,
     };
     let mut attributes = &[][..];
-    if let Answer::FolderDeleted(deleted) =
-        user.change(change, selected.as_mut(), connection).await?
-    {
+    let answer = user.change(change, selected.as_mut(), connection).await?;
+    let new_id = match answer {
+        Answer::FolderCreated(id, salt) => Some(user.incarnation.new_folder_object_id(
+            &user.account,
+            id,
+            salt,
+        )),
+        _ => None,
+    };
+    if let Answer::FolderDeleted(deleted) = answer {
         attributes = &["\\NonExistent"];
         // Other sessions that have it selected are ended, since they can't expect this.
         if selected.take_if(|view| view.folder() == deleted).is_some() {
@@ -68,11 +75,14 @@ pub async fn change(
     if let Some((name, known_as)) = announcement {
         announce(&mut connection.out, attributes, &name, &known_as);
     }
-    // The folder has been made, so a failure here must not fail the command.
+    if let Some(id) = new_id {
+        return Ok(Done::With(format!("MAILBOXID ({id})")));
+    }
+    // Below level 5 it takes a query. The folder has been made, so a failure here must not fail the command.
     if let Some(name) = created
         && let Ok(Answer::Folder(folder)) = user.ask(Operation::Query(Query::Folder { name })).await
     {
-        return Ok(Done::With(user.mailbox_id(&folder)));
+        return Ok(Done::With(user.mailbox_id(&folder, 0)));
     }
     Ok(Done::Plainly)
 }

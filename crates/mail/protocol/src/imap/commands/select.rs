@@ -34,15 +34,22 @@ pub async fn select(
     out.enabled.condstore |= command.enables_condstore;
     close(selected, out);
     let name = stored_name(&command.name, out)?;
-    let (query, recent) = match command.is_read_only || out.enabled.rev2 {
-        true => (Query::Open { name }, Recent::default()),
-        false => (
-            Query::Select { name },
-            Recent::claiming(connection.settings.grants.clone(), user.account.key()),
-        ),
+    let claims_recent = !(command.is_read_only || out.enabled.rev2);
+    let recent = match claims_recent {
+        true => Recent::claiming(connection.settings.grants.clone(), user.account.key()),
+        false => Recent::default(),
     };
-    let mut opened = match user.ask(Operation::Query(query)).await? {
-        Answer::Opened(opened) => opened,
+    let query = match (user.has_folder_salts(), claims_recent) {
+        (true, _) => Query::OpenWithSalt {
+            name,
+            claims_recent,
+        },
+        (false, true) => Query::Select { name },
+        (false, false) => Query::Open { name },
+    };
+    let (mut opened, salt) = match user.ask(Operation::Query(query)).await? {
+        Answer::Opened(opened) => (opened, 0),
+        Answer::OpenedWithSalt(opened, salt) => (opened, salt),
         other => return Err(Failure::unexpected(other)),
     };
     let mut view = View::new(&mut opened, command.is_read_only, recent, out.enabled);
@@ -58,7 +65,7 @@ pub async fn select(
     out.code("UIDNEXT", folder.uid_next.0, "Next UID");
     if user.has_object_ids() {
         out.put("* OK [")
-            .put(user.mailbox_id(folder))
+            .put(user.mailbox_id(folder, salt))
             .put("] Id\r\n");
     }
     if let Some(cache) = command.cache

@@ -1,6 +1,6 @@
 //! STATUS.
 
-use candor_mail::{Answer, Folder, Operation, Query};
+use candor_mail::{Answer, Folder, Operation, Query, Refusal};
 
 use crate::imap::Settings;
 use crate::imap::connection::Connection;
@@ -21,6 +21,14 @@ pub async fn status(
     items: &[StatusItem],
 ) -> Outcome {
     let name = stored_name(&name, &connection.out)?;
+    if needs_salts(user, items) {
+        let query = Operation::Query(Query::FoldersWithSalts { names: vec![name] });
+        let out = &mut connection.out;
+        let mut found = with_salts(user.ask_watching(query, view, out).await?)?;
+        let (folder, salt) = found.pop().ok_or(Refusal::NoSuchFolder)?;
+        put_status(out, user, &connection.settings, (&folder, salt), items);
+        return Ok(Done::Plainly);
+    }
     let prepared = pipeline::status(connection, user, view.as_deref_mut(), &name).await;
     let (query, out) = (
         Operation::Query(Query::Folder { name }),
@@ -33,15 +41,28 @@ pub async fn status(
             other => return Err(Failure::unexpected(other)),
         },
     };
-    put_status(out, user, &connection.settings, &folder, items);
+    put_status(out, user, &connection.settings, (&folder, 0), items);
     Ok(Done::Plainly)
+}
+
+pub fn needs_salts(user: &User<impl MailService>, items: &[StatusItem]) -> bool {
+    user.has_folder_salts() && items.iter().any(|it| matches!(it, StatusItem::MailboxId))
+}
+
+/// A salt that was not asked for is zero.
+pub fn with_salts(answer: Answer) -> Result<Vec<(Folder, u64)>, Failure> {
+    match answer {
+        Answer::Folders(folders) => Ok(folders.into_iter().map(|it| (it, 0)).collect()),
+        Answer::FoldersWithSalts(folders, salts) => Ok(folders.into_iter().zip(salts).collect()),
+        other => Err(Failure::unexpected(other)),
+    }
 }
 
 pub fn put_status(
     out: &mut Output,
     user: &User<impl MailService>,
     settings: &Settings,
-    folder: &Folder,
+    (folder, salt): (&Folder, u64),
     items: &[StatusItem],
 ) {
     put_name(out.put("* STATUS "), &folder.name);
@@ -50,7 +71,7 @@ pub fn put_status(
         out.put(std::mem::replace(&mut gap, " "));
         let (label, value) = match item {
             StatusItem::MailboxId => {
-                out.put(user.mailbox_id(folder));
+                out.put(user.mailbox_id(folder, salt));
                 continue;
             }
             StatusItem::AppendLimit => ("APPENDLIMIT ", settings.max_message_bytes),

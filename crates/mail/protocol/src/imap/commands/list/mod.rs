@@ -12,13 +12,13 @@ use std::time::Duration;
 use candor_mail::{Answer, Folder, INBOX, ListedName, MAX_DESCRIBED, Operation, Query};
 use tokio::time::sleep;
 
-use super::status::put_status;
+use super::status::{needs_salts, put_status, with_salts};
 use crate::imap::connection::Connection;
 use crate::imap::names::{decoded, put_listed};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::search_budget::Pace;
-use crate::imap::syntax::{List, ListForm, Name};
+use crate::imap::syntax::{List, ListForm, Name, StatusItem};
 use crate::imap::user::User;
 use crate::imap::view::View;
 use crate::{MailService, Transport};
@@ -142,7 +142,9 @@ async fn respond(
             let namespace = connection.out.namespace();
             let stored = |row: &Row| namespace.stored(&namespace.show_path(&row.listed.name));
             let names = batch.filter_map(stored).collect();
-            let folders = pace.wait_for(describe(user, names)).await?;
+            let folders = pace
+                .wait_for(describe(user, names, &command.status))
+                .await?;
             described = folders.into_iter().peekable();
         }
         let out = &mut connection.out;
@@ -154,9 +156,16 @@ async fn respond(
             out.put("\r\n");
         }
         // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
-        let is_its = |folder: &Folder| out.namespace().path(&folder.name) == row.listed.name;
-        if let Some(folder) = described.next_if(is_its) {
-            put_status(out, user, &connection.settings, &folder, &command.status);
+        let is_its =
+            |(folder, _): &(Folder, u64)| out.namespace().path(&folder.name) == row.listed.name;
+        if let Some((folder, salt)) = described.next_if(is_its) {
+            put_status(
+                out,
+                user,
+                &connection.settings,
+                (&folder, salt),
+                &command.status,
+            );
         }
         pace.wait_for(connection.make_room()).await?;
     }
@@ -166,9 +175,11 @@ async fn respond(
 async fn describe(
     user: &User<impl MailService>,
     names: Vec<String>,
-) -> Result<Vec<Folder>, Failure> {
-    match user.ask(Operation::Query(Query::Folders { names })).await? {
-        Answer::Folders(folders) => Ok(folders),
-        other => Err(Failure::unexpected(other)),
-    }
+    items: &[StatusItem],
+) -> Result<Vec<(Folder, u64)>, Failure> {
+    let query = match needs_salts(user, items) {
+        true => Query::FoldersWithSalts { names },
+        false => Query::Folders { names },
+    };
+    with_salts(user.ask(Operation::Query(query)).await?)
 }

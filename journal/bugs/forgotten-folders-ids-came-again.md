@@ -1,0 +1,24 @@
+# The ids of forgotten folders and accounts came again
+
+**Found by** reading, and shown by the tester of the known bugs.
+
+**How it showed.** Every disk forgot 300 new folders. The next folder got the MAILBOXID of one of them. So did the folders of an account whose creation was forgotten,
+and any folder once over 1,024 steps of skips were due. Beyond 32,768 steps, UIDs came again too.
+
+**Cause.** A MAILBOXID was a hash of the folder's number, and only a skip of 128 kept those apart. New accounts skipped nothing, and neither did an account that took another's login name.
+Both skips had a ceiling, above which a further step changed nothing.
+
+**Fix.**
+- From level 5 on a folder stores a *salt*, the count of skips when it was made, and its MAILBOXID has that too. The count rises after anything that may have been forgotten, so no number of folders matters.
+- The database's count for new accounts skips, and so does the renumbering for a login name.
+- Each step of a skip goes further than the one before. After the first 256 a step takes 8 folder numbers. Once half of the UIDs are skipped, a step takes at most 32,767.
+
+**Not chosen.** A second query for the salt would add a round trip to each SELECT. So SELECT, and a STATUS that asks for the MAILBOXID, have queries that bring it along.
+
+**Cost.** Two or three bytes for each folder that is made after a database's first skip. No existing MAILBOXID changes.
+
+**What no design can avoid.** A UIDVALIDITY has 32 bits, and a forgotten history can have used any number of them. If over 128 were, one may come again under the same name.
+A new folder's UIDs then still begin above the forgotten ones. Only a folder that a rename or a migration gives that very value, under that very name, shows old UIDs.
+
+**Tests.** `no_folder_gets_the_id_of_one_of_very_many_that_were_forgotten`, `an_account_gets_no_id_of_one_whose_creation_was_forgotten`, `each_step_skips_further_however_many_are_due`,
+`an_account_that_takes_a_name_does_not_get_the_values_of_a_forgotten_rename`.
