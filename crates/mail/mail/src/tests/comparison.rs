@@ -335,6 +335,15 @@ impl<'r> World<'r> {
             .unwrap();
         let expected = match self.accounts[person].apply(&change, uploaded) {
             Ok(Answer::Expunged(_)) if level < crate::schema::UID_ANSWERS_LEVEL => Ok(Answer::Done),
+            Ok(Answer::Done)
+                if let Change::CreateFolder { name, .. } = &change
+                    && level >= FOLDER_SALTS_LEVEL =>
+            {
+                Ok(Answer::FolderCreated(
+                    self.accounts[person].folders[name].id,
+                    0,
+                ))
+            }
             expected => expected,
         };
         let mut call = (self.lone).new_call(PEOPLE[person], Operation::Change(change));

@@ -65,8 +65,8 @@ fn a_message_that_a_restore_puts_back_skips_too() {
 fn skips_never_use_up_a_folders_uids() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.skips = 1 << 20;
-    assert_eq!(deliver(&mut lone), 1 << 31);
-    assert_eq!(deliver(&mut lone), (1 << 31) + 1);
+    assert_eq!(deliver(&mut lone), (3 << 30) - 1);
+    assert_eq!(deliver(&mut lone), 3 << 30);
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Lone {
         self.validity(name)
     }
 
-    fn use_up_names(&mut self, numbers: std::ops::Range<u32>) {
+    pub(super) fn use_up_names(&mut self, numbers: std::ops::Range<u32>) {
         for name in numbers.map(|it| it.to_string()) {
             self.must(ANN, create_folder(&name));
             self.must(ANN, delete_folder(&name));
@@ -164,9 +164,7 @@ fn a_validity_above_all_fresh_ones_outlasts_a_rename_and_its_undoing() {
     }
 }
 
-// Known issue, expected to fail: fresh values count on from far below it.
 #[test]
-#[should_panic(expected = "the name's UIDVALIDITY fell")]
 fn a_rename_onto_a_name_that_had_a_very_high_validity_raises_it() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let high = UidValidity(4_000_000_000);
@@ -265,6 +263,18 @@ fn no_name_falls_after_more_of_them_than_are_remembered() {
 #[test]
 #[should_panic(expected = "its UIDVALIDITY has changed")]
 fn a_folder_keeps_its_validity_however_many_other_names_were_used() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("new 0"));
+    let before = lone.validity("new 0");
+    lone.use_up_names(0..2 * MAX_KEYED);
+    for [old, new] in (0..50).map(|it| [it, it + 1].map(|it| format!("new {it}"))) {
+        lone.must(ANN, rename(&old, &new));
+        assert!(lone.validity(&new) == before, "its UIDVALIDITY has changed");
+    }
+}
+
+#[test]
+fn a_folder_keeps_its_validity_after_more_names_were_used_than_have_keys() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, create_folder("Old"));
     let before = lone.validity("Old");

@@ -235,9 +235,14 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
             panic!("no mail is taken");
         };
         assert!(uid_validity.0 > SOURCE.0);
+        let Ok(Answer::Slots(report)) = trio.ask(BOB, Query::Slots) else {
+            panic!("the count of skips is not told");
+        };
+        let skipped =
+            crate::account::graveyard::IDS_OF_UNRECORDED_NAMES + 128 * report.skips as u32;
         match lost.len() {
             // The highest is known. The folder "Old" had the id after it.
-            1 => assert_eq!(uid_validity.0, SOURCE.0 + 2),
+            1 => assert_eq!(uid_validity.0, SOURCE.0 + 2 + skipped),
             // Above all that a transfer can have brought.
             _ => assert!(uid_validity.0 > 13 << 28, "{uid_validity:?}"),
         }
