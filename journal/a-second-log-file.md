@@ -1,9 +1,9 @@
 # A second log file
 
-**Problem.** If `log` is truncated on the nodes that hold a message, and they crash before they have saved it again, [that mail is lost](bugs/harmed-logs-ended-with-a-crash.md).
+**Problem.** If `log` is truncated on the nodes that hold a message, and they crash before they have saved it again, [that mail was lost](bugs/harmed-logs-ended-with-a-crash.md).
 The hard link `ring` is the same file, so it goes too.
 
-**The attempt.** Each write, sync and reserve of a log went to a second file as well, `twin`, and the disk's room counted both rings. At an opening, the shorter
+**The first attempt.** Each write, sync and reserve of a log went to a second file as well, `twin`, and the disk's room counted both rings. At an opening, the shorter
 of the two got what the other had beyond it. That took about 60 lines, and no format changed.
 
 **It kept the mail.** `test_their_mail_outlasts_a_crash_before_anyone_has_looked` passed. So did 37 tests of data folders, two liars, read errors, forgery, restore points and kills.
@@ -26,8 +26,20 @@ The last two rows are within the noise. Commits also left io_uring, where one re
 **Not kept.** The bytes and the time alone would have been accepted. But the loss takes a truncation on two nodes and a crash of both at that moment, while the lack of room would hit every small disk.
 Instead an idle copy now looks [every 0.25 s, not every 5](bugs/waiting-copy-left-a-truncated-log-unsaved.md).
 
-**Not tried.**
+## A twin that gives way
 
-- A twin that gives way when the disk fills. It would leave small disks as they are, and need rules for a twin that is stale or half made. It is the one to try next.
-- A twin of only the log since the checkpoint. That can be over half a ring, so it still takes half as much room again.
+This one is kept (`disk/twin.rs`). It differs from the first in four ways.
+
+- **Room.** A twin begins only with 1 GiB free, and is deleted below 512 MiB, or at any error. Its room counts as free, so no disk takes less mail.
+- **A stale or half-made twin needs no rule of its own.** It supplies only blocks in a hole of the log or beyond its end, and only if the log's block is the twin's cut short. At worst
+  that puts older bytes where the log had none, as a lost write does.
+- **Holes count, not only the length.** A write that is under way can lengthen the log again just after the truncation.
+- **Commits stay on io_uring.** The two writes are two entries that run side by side. On threads the writes go in turn, and the syncs side by side.
+
+The twin has the log's offsets, so whatever overwrites deleted mail in one does so in the other.
+
+**Not chosen.**
+
+- A twin of only the log since the checkpoint. That can be over half a ring, and needs an index or holes, and its own rule for erasing.
+- A twin that is not synced. It would not outlast a power cut.
 - `inotify`. It reports each of our own writes too, and no look helps if the crash comes first.

@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 import time
-import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -216,8 +215,6 @@ class TruncatedLogs(FolderCase):
         self.cluster.wait_healthy()
         self.assert_has_all_mail()
 
-    # Known issue: only memory had that mail.
-    @unittest.expectedFailure
     def test_their_mail_outlasts_a_crash_before_anyone_has_looked(self):
         self.deliver()
         for node in self.cluster.nodes:

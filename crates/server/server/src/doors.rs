@@ -303,7 +303,8 @@ impl Doors {
 pub fn reserved_files(config: &Config) -> u64 {
     let layout = config.cluster.layout();
     let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
-    let files = (copies.count() * FileKind::ALL.len()) as u64;
+    // Each log has a twin.
+    let files = (copies.count() * (FileKind::ALL.len() + 1)) as u64;
     let kept = files
         + config.cluster.members.len() as u64 * FILES_PER_PEER
         + ADMIN_CONNECTIONS * FILES_PER_ADMIN_CONNECTION

@@ -13,6 +13,7 @@ use crate::deleted;
 use crate::handle::{Handle, Harm};
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::sparse::{self, may_be_sparse};
+use crate::twin::{self, Twin};
 use crate::{
     Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath,
     Request, SegmentName, Shortcut,
@@ -123,6 +124,7 @@ impl FileDisk {
             && let Ok(Some(Harm::Truncated { length })) = log.handle.harm()
         {
             tracing::error!("{file} was truncated while in use; its mail is saved from memory");
+            log.twin.iter().for_each(Twin::note_truncation);
             log.handle.accept_length(length);
             self.truncations_told.fetch_add(1, Ordering::SeqCst);
             return Err(DiskError::new(file, Operation::Write, Cause::Truncated));
@@ -180,6 +182,14 @@ impl FileDisk {
     }
 
     fn opened(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
+        let open = self.find_or_open(file, create)?;
+        if let Some(twin) = &open.twin {
+            twin.fill_gaps_of(&open.handle)?;
+        }
+        Ok(open)
+    }
+
+    fn find_or_open(&self, file: FileId, mut create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(open) = self.files.get(file) {
             return Ok(open);
         }
@@ -188,10 +198,12 @@ impl FileDisk {
         if create && let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
-        if file.kind == FileKind::Log {
+        let twin = (file.kind == FileKind::Log).then(|| Twin::beside(&path));
+        if let Some(twin) = &twin {
             deleted::restore_first_name(&path)?;
+            create |= twin.exists()?;
         }
-        let open = OpenFile::new(Handle::open(&path, create)?);
+        let open = OpenFile::new(Handle::open(&path, create)?, twin);
         // A disk may hold more segments than a process can keep open.
         Ok(match file.kind.is_segment() {
             true => Arc::new(open),
@@ -299,6 +311,9 @@ impl Disk for FileDisk {
                 true => sparse::write(&open.handle, file, offset, from),
                 false => open.handle.write(offset, from),
             };
+            if let (Some(twin), Ok(())) = (&open.twin, &written) {
+                twin.write(&open.handle, offset..span.end_offset(), from);
+            }
             open.note_write();
             written
         })
@@ -307,7 +322,10 @@ impl Disk for FileDisk {
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
         let synced = self.run(file, Operation::Sync, |open| {
             let writes = open.writes();
-            open.handle.sync()?;
+            match &open.twin {
+                Some(twin) => twin.sync_with(&open.handle)?,
+                None => open.handle.sync()?,
+            }
             self.expect_names(file, open)?;
             if !open.was_ever_synced() {
                 self.sync_entries(file)?;
@@ -358,8 +376,18 @@ impl Disk for FileDisk {
         self.run(file, Operation::Read, |open| open.handle.length())
     }
 
+    /// The room of the logs' twins counts as free, and is freed here once the disk has little else.
     fn space(&self) -> Option<DiskSpace> {
-        DiskSpace::of_folder(&self.folder)
+        let mut space = DiskSpace::of_folder(&self.folder)?;
+        let logs = self.files.logs();
+        let twins = (logs.iter()).filter_map(|log| Some((log.twin.as_ref()?, &log.handle)));
+        if space.free_bytes < twin::FREE_BYTES_TO_KEEP {
+            twins.for_each(|(twin, log)| twin.delete(log, "the disk is short of room"));
+            return DiskSpace::of_folder(&self.folder);
+        }
+        let held_bytes: u64 = twins.map(|(twin, _)| twin.held_bytes()).sum();
+        space.free_bytes = space.total_bytes.min(space.free_bytes + held_bytes);
+        Some(space)
     }
 
     fn release(&self, database: DatabaseId) {

@@ -117,6 +117,17 @@ impl Handle {
         rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(from)).ok()
     }
 
+    /// `None` if only holes follow, or if the file system cannot tell.
+    pub fn next_data(&self, from: u64) -> Option<u64> {
+        rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(from)).ok()
+    }
+
+    /// How much of the disk it takes.
+    pub fn held_bytes(&self) -> io::Result<u64> {
+        let found = rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::BLOCKS)?;
+        Ok(found.stx_blocks * 512)
+    }
+
     /// Whether these bytes lie within the file, and have no data on the device.
     pub fn is_hole(&self, bytes: Range<u64>) -> bool {
         match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(bytes.start)) {

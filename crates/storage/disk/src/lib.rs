@@ -16,6 +16,7 @@ mod request;
 mod shortcut;
 mod space;
 mod sparse;
+mod twin;
 
 use std::ops::Range;
 use std::sync::Arc;

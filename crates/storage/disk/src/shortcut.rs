@@ -3,17 +3,20 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::block::Span;
-use crate::handle::MOST_SLICES;
+use crate::handle::{Handle, MOST_SLICES};
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::sparse::may_be_sparse;
+use crate::twin::{self, State};
 use crate::{Buffer, DiskError, FileKind, Operation, Outcome, Request};
 
 /// A descriptor on which one vectored read or write does all that a request asks. The transfer
 /// must be flagged `RWF_NOWAIT`, and `RWF_DSYNC` if the request asks for a sync.
 pub struct Shortcut {
     open: Arc<OpenFile>,
+    twin: Option<Arc<Handle>>,
     files: Arc<OpenFiles>,
 }
 
@@ -39,11 +42,26 @@ impl Shortcut {
         let open = files.get_if(file, |open| {
             open.handle.is_plain_through(span.end_offset()) && (!sync || open.is_synced())
         })?;
+        let written_twin =
+            (open.twin.as_ref()).filter(|_| matches!(request, Request::Write { .. }));
+        let twin = match written_twin.map(|it| it.state()) {
+            None => None,
+            Some(State::Absent { until }) if Instant::now() < until => None,
+            Some(State::Present(twin)) if twin.is_plain_through(span.end_offset()) => Some(twin),
+            // It takes a thread to begin or to lengthen a twin.
+            Some(_) => return None,
+        };
         let files = files.clone();
-        Some(Self { open, files })
+        Some(Self { open, twin, files })
+    }
+
+    /// A second descriptor, which needs the same write. The two may run side by side.
+    pub fn twin(&self) -> Option<BorrowedFd<'_>> {
+        self.twin.as_ref().map(|twin| twin.as_fd())
     }
 
     /// Makes the request's result of the transfer's, and of the `pieces` that a read filled.
+    /// If the twin has not taken all of a write that succeeded, pass what it took.
     /// `None` means that it has to be [run](Request::run) after all, which is safe at any point.
     pub fn conclude(
         self,
@@ -58,7 +76,9 @@ impl Shortcut {
             (Request::Write { sync, .. }, Ok(written)) if written == request.bytes() => {
                 if !sync {
                     self.open.note_write();
-                } else if !matches!(self.open.handle.harm(), Ok(None)) {
+                } else if !matches!(self.open.handle.harm(), Ok(None))
+                    || (self.twin).is_some_and(|twin| twin::expect_unharmed(&twin).is_err())
+                {
                     return None;
                 }
                 Some(Ok(Outcome::Done))

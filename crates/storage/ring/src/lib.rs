@@ -25,11 +25,13 @@ use priority::{Priorities, URGENT};
 pub const CAPACITY: usize = 127;
 /// Stands for the bell where other entries have the number of their slot.
 const BELL: u64 = u64::MAX;
+/// Added to the number of its slot in the entry that writes to a log's twin.
+const TWIN: u64 = 1 << 32;
 
 /// Belongs to the thread that made it: the kernel refuses any other.
 pub struct Ring<T> {
     uring: IoUring,
-    /// A flight stays in its slot, untouched, until the kernel has reported its end.
+    /// A flight stays in its slot, with its buffers untouched, until all its entries have ended.
     slots: Vec<Option<(Flight, T)>>,
     free: Vec<usize>,
     bell: Bell,
@@ -50,7 +52,7 @@ impl<T> Ring<T> {
         // With deferred work, completions do not interrupt the thread, and are reaped in batches.
         let uring = (IoUring::builder().setup_single_issuer())
             .setup_defer_taskrun()
-            .build(CAPACITY as u32 + 1)?;
+            .build(2 * CAPACITY as u32 + 1)?;
         let mut ring = Self {
             uring,
             slots: (0..CAPACITY).map(|_| None).collect(),
@@ -95,10 +97,11 @@ impl<T> Ring<T> {
         };
         let priority = self.priorities.next(&request);
         let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
-        let entry = flight
-            .entry(self.omits_syncs, priority)
-            .user_data(slot as u64);
-        self.push(&entry);
+        let (entry, of_twin) = flight.entries(self.omits_syncs, priority);
+        self.push(&entry.user_data(slot as u64));
+        if let Some(entry) = of_twin {
+            self.push(&entry.user_data(slot as u64 + TWIN));
+        }
         None
     }
 
@@ -116,10 +119,14 @@ impl<T> Ring<T> {
                 self.hears_bell = cqueue::more(completion.flags());
                 continue;
             }
-            let slot = completion.user_data() as usize;
-            let (flight, tag) = self.slots[slot].take().expect("an entry ends once");
+            let slot = (completion.user_data() % TWIN) as usize;
+            let (flight, _) = self.slots[slot].as_mut().expect("an entry ends once");
+            if !flight.note_end(completion.user_data() >= TWIN, completion.result()) {
+                continue;
+            }
+            let (flight, tag) = self.slots[slot].take().expect("it was just there");
             self.free.push(slot);
-            endings.push((tag, flight.land(completion.result())));
+            endings.push((tag, flight.land()));
         }
         match entered {
             Err(error) if endings.is_empty() && error.kind() != io::ErrorKind::Interrupted => {
@@ -133,10 +140,10 @@ impl<T> Ring<T> {
     fn push(&mut self, entry: &squeue::Entry) {
         // SAFETY: what the entry points to must stay valid until its completion. The bell's entry and the
         // empty write point to no memory. Any other points to heap memory that a flight in `slots` owns, as it
-        // owns the descriptor. Nothing touches or frees a flight before its completion has been
-        // read, not even `drop`.
+        // owns the descriptors. Nothing touches or frees that memory before all the flight's completions
+        // have been read, not even `drop`.
         let pushed = unsafe { self.uring.submission().push(entry) };
-        pushed.expect("the queue has room for every slot, and for the bell");
+        pushed.expect("the queue has room for two entries a slot, and for the bell");
     }
 }
 

@@ -5,3 +5,4 @@ mod shortcuts;
 mod sparse;
 mod support;
 mod threads;
+mod twin;

@@ -1,0 +1,95 @@
+//! These need 1 GiB free in the folder for temporary files, or no twin begins.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use candor_disk::*;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+struct Folder(TempDir);
+
+impl Folder {
+    /// Its log has three pages, filled with 1, 2 and 3.
+    fn new() -> Self {
+        let folder = Self(tempfile::tempdir().unwrap());
+        let disk = folder.open();
+        (0..3).for_each(|number| put(&disk, LOG, number, number as u8 + 1));
+        disk.sync(LOG).unwrap();
+        folder
+    }
+
+    fn open(&self) -> FileDisk {
+        FileDisk::open(self.0.path()).unwrap()
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join("db1").join(name)
+    }
+
+    fn file(&self, name: &str) -> File {
+        File::options().write(true).open(self.path(name)).unwrap()
+    }
+
+    fn assert_log_opens_as(&self, fills: [u8; 3]) {
+        let (log, _) = read(&self.open(), LOG, 0, 3 * PAGE_BYTES);
+        assert!(log == fills.map(page).concat());
+    }
+}
+
+#[test]
+fn a_log_that_was_cut_anywhere_opens_whole() {
+    for length in [0, 1, BLOCK, PAGE + 100, 3 * PAGE - 1] {
+        let folder = Folder::new();
+        folder.file("log").set_len(length).unwrap();
+        folder.assert_log_opens_as([1, 2, 3]);
+    }
+}
+
+#[test]
+fn the_hole_before_a_later_write_is_filled_and_that_write_stays() {
+    for length in [0, 100] {
+        let folder = Folder::new();
+        folder.file("log").set_len(length).unwrap();
+        folder.file("log").write_all_at(&page(9), 2 * PAGE).unwrap();
+        folder.assert_log_opens_as([1, 2, 9]);
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_both_its_names_opens_whole() {
+    let folder = Folder::new();
+    for name in ["log", "ring"] {
+        fs::remove_file(folder.path(name)).unwrap();
+    }
+    folder.assert_log_opens_as([1, 2, 3]);
+}
+
+#[test]
+fn a_stale_twin_changes_nothing_that_the_log_has() {
+    let folder = Folder::new();
+    let newer = [page(0), page(8), page(9)].concat();
+    folder.file("log").write_all_at(&newer, 0).unwrap();
+    folder.assert_log_opens_as([0, 8, 9]);
+}
+
+#[test]
+fn what_is_overwritten_in_the_log_leaves_the_twin() {
+    let folder = Folder::new();
+    put(&folder.open(), LOG, 1, 0);
+    assert!(fs::read(folder.path("twin")).unwrap() == [1, 0, 3].map(page).concat());
+}
+
+#[test]
+fn a_harmed_twin_is_deleted_and_fails_no_write() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    put(&disk, LOG, 0, 7);
+    folder.file("twin").set_len(0).unwrap();
+    put(&disk, LOG, 2, 9);
+    disk.sync(LOG).unwrap();
+    assert!(!folder.path("twin").exists());
+    folder.assert_log_opens_as([7, 2, 9]);
+}
