@@ -15,7 +15,7 @@ from harness.system import wait_until
 class FullDisks(ClusterCase):
     def fill_after(self, doublings: int) -> None:
         """Leaves every other message of a large INBOX as the saved result of a search."""
-        # With so many databases, each file has a reserve of under 3 MiB.
+        # With so many databases, the fixed part of each reserve is under 3 MiB.
         small_disks.mount(self, self.new_cluster(databases=24, users=1, cache_mib=64), [2400] * 3, "ext4")
         self.cluster.start()
         self.cluster.wait_healthy()
@@ -39,17 +39,10 @@ class FullDisks(ClusterCase):
         wait_until(are_full, "the nodes to find their disks full", pause=0.3)
 
     def assert_deleting_goes_on(self) -> None:
-        try:
-            self.session.ok(r"STORE $ +FLAGS.SILENT (\Deleted)")
-            self.session.ok("CLOSE")
-            self.cluster.checkpoint()
-            self.cluster.wait_healthy()
-        except (AssertionError, ImapError, OSError):
-            # It shows only in some runs, so `expectedFailure` cannot mark it. A full log still fails.
-            logged = "".join(node.logged() for node in self.cluster.nodes)
-            if "/pages: the disk is full" in logged and "/log: the disk is full" not in logged:
-                self.skipTest("Known issue: a large expunge can outgrow the page file's reserve")
-            raise
+        self.session.ok(r"STORE $ +FLAGS.SILENT (\Deleted)")
+        self.session.ok("CLOSE")
+        self.cluster.checkpoint()
+        self.cluster.wait_healthy()
 
     def test_a_scattered_move_that_cannot_fit_is_refused_whole(self) -> None:
         self.fill_after(8)
@@ -67,8 +60,6 @@ class FullDisks(ClusterCase):
         self.fill_after(8)
         self.assert_deleting_goes_on()
 
-    # Known issue: nothing bounds the sum of small changes.
-    @unittest.expectedFailure
     def test_a_short_ring_outlasts_any_number_of_small_changes(self) -> None:
         self.fill_after(0)
         for number in range(3000):

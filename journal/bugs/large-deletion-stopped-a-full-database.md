@@ -10,6 +10,6 @@
 
 **Cost.** On a full disk such a MOVE gets "try again", and the user must expunge. Rings take their space sooner. Reserving every ring whole was not chosen, since an empty `candor dev` would take 1.1 GB.
 
-**Still open.** Nothing bounds the sum of many small changes, so enough of them still use up a small database's reserve.
+**Not enough.** Many small changes, or scattered flags, [still used up the reserves](deleting-outgrew-the-reserves.md).
 
 **Test.** `test_deleting_on_full_disks`.

@@ -14,6 +14,27 @@ const ROOT_BYTES: u64 = 64 << 10;
 /// Flagging, moving and expunging scattered messages each log about as much as their pages hold.
 const LOG_FOR_DELETING_A_BYTE: u64 = 4;
 
+/// Flagging every other message splits the runs of flags, which adds a ninth to pages that hold only entries.
+const PAGE_BYTES_FOR_A_BYTE_OF_FLAGS: u64 = 4;
+
+/// How much a disk keeps back for each of its copies.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reserve {
+    /// What the page file and the log each have to grow into, however small the database is.
+    pub bytes: u64,
+    /// The most that a page file has beyond that, for flagging the messages that are to be deleted.
+    pub max_flag_bytes: u64,
+    pub has_whole_ring: bool,
+}
+
+impl Reserve {
+    /// With less than this, it is topped up.
+    pub fn low(self) -> Self {
+        let bytes = self.bytes / 2;
+        Self { bytes, ..self }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Footprint {
     pub page_bytes: u64,
@@ -39,16 +60,19 @@ impl Footprint {
         }
     }
 
-    /// The file's size, with `reserve` bytes to grow into.
-    pub fn wanted_bytes(&self, kind: FileKind, reserve: u64) -> u64 {
+    /// The file's size, with its reserve.
+    pub(super) fn wanted_bytes(&self, kind: FileKind, reserve: Reserve) -> u64 {
         // A larger database has more pages for its deletions to split.
-        let scale = 1 + self.page_bytes / (8 << 30);
-        let page_bytes = self.page_bytes + scale * reserve;
+        let for_splits = self.page_bytes / (8 << 30) * reserve.bytes;
+        let for_flags =
+            (self.page_bytes / PAGE_BYTES_FOR_A_BYTE_OF_FLAGS).min(reserve.max_flag_bytes);
+        let page_bytes = self.page_bytes + reserve.bytes + for_splits.max(for_flags);
         match kind {
             FileKind::Pages => page_bytes,
+            FileKind::Log if reserve.has_whole_ring => self.ring_bytes,
             FileKind::Log => {
                 let for_deleting = LOG_FOR_DELETING_A_BYTE * self.page_bytes;
-                (self.log_bytes + reserve + for_deleting).min(self.ring_bytes)
+                (self.log_bytes + reserve.bytes + for_deleting).min(self.ring_bytes)
             }
             FileKind::MapA | FileKind::MapB => {
                 let bytes = page_bytes / PAGE_BYTES as u64 * MAP_BYTES_A_PAGE;

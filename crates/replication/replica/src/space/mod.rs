@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use footprint::Footprint;
+use footprint::Reserve;
 
 const MIB: u64 = 1 << 20;
 /// The page files stop growing with this much to spare. It is more than one piece of a message
@@ -38,6 +39,11 @@ const UNCOMMITTED_BYTES: u64 = 16 * MIB;
 const MAX_RESERVES_BYTES: u64 = 128 * MIB;
 const MIN_RESERVE_BYTES: u64 = MIB / 4;
 const MAX_RESERVE_BYTES: u64 = 8 * MIB;
+/// Enough to flag every other one of five million messages.
+const MAX_FLAG_RESERVE_BYTES: u64 = 32 * MIB;
+/// With less to spare, the rings take all their space before another program can. Until then they
+/// take it as they grow, so that a cluster with little mail has small files.
+const WHOLE_RINGS_BELOW_BYTES: u64 = 2 << 30;
 
 /// By how many bytes a page file may grow, or why no data may be added even to its free pages.
 pub type Room = Result<u64, NoRoom>;
@@ -217,10 +223,10 @@ impl SpaceGauge {
         let Some(disk) = state.disk.filter(|disk| disk.free_bytes > 0) else {
             return false;
         };
-        let half_reserve = state.reserve_bytes(disk) / 2;
+        let low_reserve = state.reserve(disk).low();
         [FileKind::Pages, FileKind::Log].into_iter().any(|kind| {
             // Asking again is of no use where the file system has reserved nothing.
-            let short = 1..footprint.wanted_bytes(kind, half_reserve);
+            let short = 1..footprint.wanted_bytes(kind, low_reserve);
             let holding = state.files.get(&FileId { database, kind });
             holding.is_none_or(|holding| short.contains(&holding.reserved_bytes))
         })
@@ -240,10 +246,14 @@ impl SpaceGauge {
 }
 
 impl State {
-    fn reserve_bytes(&self, disk: DiskSpace) -> u64 {
-        let files = 2 * self.copies.len().max(1) as u64;
-        let each = (disk.total_bytes / 16).min(MAX_RESERVES_BYTES) / files;
-        each.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+    fn reserve(&self, disk: DiskSpace) -> Reserve {
+        let copies = self.copies.len().max(1) as u64;
+        let each = (disk.total_bytes / 16).min(MAX_RESERVES_BYTES) / (2 * copies);
+        Reserve {
+            bytes: each.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES),
+            max_flag_bytes: (disk.total_bytes / 32 / copies).min(MAX_FLAG_RESERVE_BYTES),
+            has_whole_ring: false,
+        }
     }
 
     /// A hundredth of what the copies store. Not of the disk, which may be mostly another program's.
@@ -259,7 +269,12 @@ impl State {
 
     /// The files whose reserve is due to be topped up, and to what size.
     fn shortfalls(&self, disk: DiskSpace) -> Vec<(FileId, Holding, u64)> {
-        let reserve = self.reserve_bytes(disk);
+        // What is spare already allows for the rings' growth, so this takes nothing from new mail.
+        let spare_bytes = (self.report).and_then(|it| disk.free_bytes.checked_sub(it.needed_bytes));
+        let reserve = Reserve {
+            has_whole_ring: spare_bytes.is_some_and(|it| it < WHOLE_RINGS_BELOW_BYTES),
+            ..self.reserve(disk)
+        };
         // Reserving makes the file's writers wait, so it is done in steps, unless space is running out.
         let is_running_out = disk.free_bytes < self.margin_bytes(disk);
         let mut shortfalls = Vec::new();
@@ -269,7 +284,7 @@ impl State {
                 let (holding, wanted) = (self.holding(file), footprint.wanted_bytes(kind, reserve));
                 let least = match is_running_out {
                     true => wanted,
-                    false => footprint.wanted_bytes(kind, reserve / 2),
+                    false => footprint.wanted_bytes(kind, reserve.low()),
                 };
                 if holding.reserved_bytes < least {
                     shortfalls.push((file, holding, wanted));
@@ -283,7 +298,7 @@ impl State {
         let Some(disk) = self.disk else {
             return;
         };
-        let (reserve, margin) = (self.reserve_bytes(disk), self.margin_bytes(disk));
+        let (reserve, margin) = (self.reserve(disk), self.margin_bytes(disk));
         let (mut lacking, mut rings, mut rings_held) = (0, 0, 0);
         for (&database, footprint) in &self.copies {
             rings += footprint.ring_bytes;

@@ -19,7 +19,7 @@ impl Unreserving {
             state.copies.insert(database, self.footprint);
             for kind in FileKind::ALL {
                 let holding = state.files.entry(FileId { database, kind }).or_default();
-                holding.held_bytes = self.footprint.wanted_bytes(kind, 0);
+                holding.held_bytes = self.footprint.wanted_bytes(kind, Reserve::default());
             }
         }
         state.disk = Some(self.space);
@@ -184,4 +184,22 @@ fn a_log_that_is_truncated_during_a_sample_gets_its_reserve_at_the_next() {
     disk.set_capacity(Some(disk.used_bytes()));
     let data = [Buffer::zeroed(64 << 10).into()];
     assert_eq!(disk.write(FileId { database, kind }, 0, &data), Ok(()));
+}
+
+#[test]
+fn a_disk_with_little_to_spare_keeps_a_whole_ring_and_room_for_flags() {
+    let (gauge, disk, database) = (SpaceGauge::default(), MemoryDisk::new(), DatabaseId(0));
+    disk.set_capacity(Some(128 * MIB));
+    let footprint = Footprint {
+        page_bytes: 8 * MIB,
+        ..new_copy(64 * MIB)
+    };
+    gauge.note_footprint(database, footprint);
+    (0..3).for_each(|_| gauge.sample(&disk));
+    disk.set_capacity(Some(disk.used_bytes()));
+    // The fixed part of each reserve is 4 MiB.
+    for (kind, offset) in [(FileKind::Log, 63 * MIB), (FileKind::Pages, 13 * MIB)] {
+        let data = [Buffer::zeroed(MIB as usize).into()];
+        assert_eq!(disk.write(FileId { database, kind }, offset, &data), Ok(()));
+    }
 }
