@@ -59,6 +59,30 @@ class Deliveries(test_sieve.SieveCase):
             self.assertEqual(self.replies([to], text), [250])
         self.assertEqual((self.stored(), len(self.relay.taken)), ([("INBOX", "1", "")], 2))
 
+    def test_mail_for_both_members_of_a_ring_is_kept(self):
+        self.begin(f'redirect "{address(1)}";', site=NO_DUPLICATES)
+        self.install(f'redirect "{USER}";', address(1))
+        self.assertEqual(self.replies([USER, address(1)], letter(1)), [250, 250])
+        while self.relay.taken:
+            _, to, text = self.relay.taken.pop(0)
+            self.assertEqual(self.replies([to], text), [250])
+        self.assertEqual(self.stored(), [("INBOX", "1", "")])
+
+    def test_a_copy_that_is_marked_as_deleted_does_not_pass_for_the_kept_one(self):
+        self.begin(rf'{FOR_ALIAS} {{ addflag "\\Deleted"; }} else {{ fileinto "Missing"; }}')
+        self.assertEqual(self.replies([ALIAS, USER], letter(1)), [250, 250])
+        self.assertCountEqual(self.stored(), [("INBOX", "1", "\\deleted"), ("INBOX", "1", "")])
+
+    def test_a_redirect_that_is_given_up_returns_mail_whose_only_copy_was_marked_as_deleted(self):
+        self.begin(r'addflag "\\Deleted"; redirect :copy "far@away.test";')
+        self.relay.mood = "450"
+        self.assertEqual(self.replies([ALIAS, USER], letter(1)), [250, 250])
+        session = self.node.imap(USER)
+        session.ok("SELECT INBOX")
+        session.ok("CLOSE")
+        self.relay.mood = "550"
+        self.assertEqual(wait_until(lambda: session.status("INBOX")["MESSAGES"], "the notice"), 2)
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

@@ -168,10 +168,11 @@ impl<'a> Message<'a> {
             .map(|it| String::from_utf8_lossy(&it.value()).into())
     }
 
-    /// Whether the account may have had this very message before, and redirected it.
-    pub fn has_come_back(&self) -> bool {
+    /// Whether any account may have had this very message before, and redirected it.
+    pub fn was_delivered_before(&self) -> bool {
         let is_noted = self.is_noted_by_server(&mut Fuel(usize::MAX)) == Ok(true);
-        self.earlier_deliveries()
+        candor_mime::fields(self.content)
+            .filter(|it| it.is("delivered-to"))
             .nth(usize::from(is_noted))
             .is_some()
     }

@@ -30,7 +30,7 @@ impl Mailbox<'_> {
         let (bytes, tree) = (checked_bytes(message)?, self.ensure_tree(pages)?);
         let mut disk_bytes = limits::stored_bytes(message.last_piece.len() as u64);
         let mut first: Option<Entry> = None;
-        let mut uids = Vec::new();
+        let (mut uids, mut lasting) = (Vec::new(), None);
         for filing in filings {
             if let Some(uses) = filing.creates
                 && self
@@ -61,11 +61,14 @@ impl Mailbox<'_> {
                     }
                 }
             };
+            if !entry.flags.has(crate::Flags::DELETED) {
+                lasting = Some(entry.clone());
+            }
             let mut edit = FolderEdit::new(tree, folder, modseq);
             uids.push(edit.add(pages, entry)?);
             edit.finish(pages, &mut self.header)?;
         }
-        self.queue(pages, redirects, message, first, timeline)?;
+        self.queue(pages, redirects, message, lasting.or(first), timeline)?;
         self.save(pages)?;
         Ok(match level::allows(pages, UID_ANSWERS_LEVEL)? {
             true => Answer::Filed(uids),

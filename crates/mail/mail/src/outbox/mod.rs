@@ -79,7 +79,8 @@ impl Mailbox<'_> {
         stored::content(pages, self.tree()?, &queued.entry(), wanted, piece)
     }
 
-    /// `filed` is the message's entry in a folder, if it has one. The caller saves the mailbox.
+    /// `filed` is the message's entry in a folder, if it has one. One with \Deleted will not last.
+    /// The caller saves the mailbox.
     pub fn queue(
         &mut self,
         pages: &mut dyn WritePages,
@@ -88,7 +89,8 @@ impl Mailbox<'_> {
         filed: Option<Entry>,
         timeline: Epoch,
     ) -> Result<()> {
-        let (tree, is_filed, mut shared) = (self.tree()?, filed.is_some(), filed);
+        let is_filed = (filed.as_ref()).is_some_and(|it| !it.flags.has(Flags::DELETED));
+        let (tree, mut shared) = (self.tree()?, filed);
         for redirect in redirects {
             // The mail server has brought the message again.
             if self.queued(pages, redirect.id)?.is_some() {

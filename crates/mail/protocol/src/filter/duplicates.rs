@@ -4,7 +4,7 @@
 //! makes a message pass for the duplicate of one that was not saved.
 //!
 //! A message that no folder got was redirected or discarded for one address. Its note holds for that
-//! address alone, and not against a message that has come back, which may be the only copy.
+//! address alone, and not against a message that anybody has redirected, which may be the only copy.
 
 use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, SendingId};
 use candor_sieve::Tracked;
@@ -17,7 +17,7 @@ pub(super) struct Duplicates {
     /// The site's script and the account's each have their own ids.
     owner: &'static [u8],
     recipient: String,
-    has_come_back: bool,
+    was_delivered_before: bool,
     unix_seconds: u64,
     asked: Vec<SendingId>,
     pub found: Vec<String>,
@@ -26,12 +26,17 @@ pub(super) struct Duplicates {
 }
 
 impl Duplicates {
-    pub fn new(is_of_site: bool, recipient: &str, has_come_back: bool, unix_seconds: u64) -> Self {
+    pub fn new(
+        is_of_site: bool,
+        recipient: &str,
+        was_delivered_before: bool,
+        unix_seconds: u64,
+    ) -> Self {
         let owner: &[u8] = if is_of_site { b"site" } else { b"own" };
         Self {
             owner,
             recipient: recipient.into(),
-            has_come_back,
+            was_delivered_before,
             notes_found: Vec::new(),
             unix_seconds,
             asked: Vec::new(),
@@ -64,7 +69,7 @@ impl Duplicates {
                 continue;
             }
             self.asked.push(id);
-            let unfiled = (!self.has_come_back).then(|| self.id_if_unfiled(tracked));
+            let unfiled = (!self.was_delivered_before).then(|| self.id_if_unfiled(tracked));
             for id in [id].into_iter().chain(unfiled) {
                 let query = Operation::Query(Query::Seen { id, unix_seconds });
                 // The next run is the same up to this test, so there are only as many runs as ids.

@@ -114,6 +114,12 @@ pub(crate) struct Remarks {
 }
 
 impl Verdict {
+    /// Whether the copy that this folder gets will go at the next expunge.
+    pub fn deletes(&self, folder: &str) -> bool {
+        matches!(self, Self::File(filings, ..)
+            if filings.iter().any(|it| it.folder == folder && it.flags.has(Flags::DELETED)))
+    }
+
     /// The memory that its filings take.
     pub fn bytes(&self) -> usize {
         let Self::File(filings, ..) = self else {
@@ -182,7 +188,8 @@ impl Filtering {
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
         let (mut redirects, mut remarks) = (Vec::new(), Remarks::default());
         // A script with `duplicate` needs the time.
-        let has_come_back = unix_seconds > 0 && self.start_of(content).has_come_back();
+        let was_delivered_before =
+            unix_seconds > 0 && self.start_of(content).was_delivered_before();
         let mut tracked = Vec::new();
         // By a later `fileinto` of the same folder, whose flags then count.
         let mut is_keep_outdone = false;
@@ -193,7 +200,7 @@ impl Filtering {
             let mut duplicates = Duplicates::new(
                 script.is_of_site(),
                 &self.recipient,
-                has_come_back,
+                was_delivered_before,
                 unix_seconds,
             );
             let result = self

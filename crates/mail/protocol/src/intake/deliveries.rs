@@ -168,8 +168,10 @@ impl<S: MailService> Deliveries<S> {
                 if let (None, Verdict::File(_, redirects, _)) = (&results[place], &verdicts[place])
                     && keeping.insert(twins[place])
                 {
-                    let of_twins = results.iter().zip(twins).filter(|it| *it.1 == twins[place]);
-                    let mut places = of_twins.flat_map(|it| it.0).flatten().flatten();
+                    let of_twins = (0..twins.len()).filter(|&it| {
+                        twins[it] == twins[place] && !verdicts[it].deletes(&delivery.target.folder)
+                    });
+                    let mut places = of_twins.flat_map(|it| &results[it]).flatten().flatten();
                     let copy = places
                         .find(|it| it.folder == delivery.target.folder)
                         .cloned();

@@ -158,16 +158,17 @@ fn share_copies(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)
 }
 
 /// A redirect that is given up brings its message to INBOX, unless it was queued with a filing. So
-/// those of a twin that files nothing go with another's filing. This gives the places of both.
+/// those of a twin that keeps nothing go with another's filing. This gives the places of both.
 fn hand_redirects_to_filers(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
+    let keeps = |filings: &[Filing]| filings.iter().any(|it| !it.flags.has(Flags::DELETED));
     let mut carried = Vec::new();
     for place in 0..verdicts.len() {
         let is_filer = |&other: &usize| {
             twins[other] == twins[place]
                 && matches!(&verdicts[other], Verdict::File(filings, redirects, _)
-                    if !filings.is_empty() && redirects.len() + MAX_REDIRECTS_OF_RECIPIENT <= MAX_FILINGS)
+                    if keeps(filings) && redirects.len() + MAX_REDIRECTS_OF_RECIPIENT <= MAX_FILINGS)
         };
-        if matches!(&verdicts[place], Verdict::File(filings, redirects, _) if filings.is_empty() && !redirects.is_empty())
+        if matches!(&verdicts[place], Verdict::File(filings, redirects, _) if !keeps(filings) && !redirects.is_empty())
             && let Some(filer) = (0..verdicts.len()).find(is_filer)
             && let Ok([Verdict::File(_, own, _), Verdict::File(_, theirs, _)]) =
                 verdicts.get_disjoint_mut([place, filer])
