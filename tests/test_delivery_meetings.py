@@ -83,6 +83,23 @@ class Deliveries(test_sieve.SieveCase):
         self.relay.mood = "550"
         self.assertEqual(wait_until(lambda: session.status("INBOX")["MESSAGES"], "the notice"), 2)
 
+    def test_an_account_rejects_mail_of_which_the_site_keeps_a_copy(self):
+        self.begin('require "reject"; reject "no";', site='require "mailbox"; fileinto :copy :create "Journal";')
+        self.assertEqual((self.replies([USER], letter(1)), self.stored()), ([550], [("Journal", "1", "")]))
+
+    def test_a_relay_that_is_down_bounces_no_long_mail_that_is_only_redirected(self):
+        self.begin('redirect "far@away.test";')
+        self.order("user quota", USER, "100KB")
+        for self.relay.mood, code in (("450", 451), ("250", 250)):
+            self.assertEqual(self.replies([USER], letter(1, 3_000_000)), [code])
+
+    def test_a_folder_that_one_address_lacks_costs_the_other_none(self):
+        self.begin(f'fileinto "Work"; {FOR_ALIAS} {{ fileinto "Missing"; }}')
+        self.node.imap(USER).ok("CREATE Work")
+        for number, recipients in enumerate(([ALIAS, USER], [USER, ALIAS])):
+            self.assertEqual(self.replies(recipients, letter(number, 2_000_000)), [250, 250])
+        self.assertEqual(self.stored(), [(folder, number, "") for folder in ("INBOX", "Work") for number in "01"])
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

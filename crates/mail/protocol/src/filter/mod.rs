@@ -20,14 +20,14 @@ mod sending;
 mod transcript;
 mod turns;
 mod upload;
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Change, Filing, Flags, Incarnation, Operation, Query, Redirect, Refusal, Uses,
-    canonical_name,
+    Address, Answer, Filing, Flags, Incarnation, Operation, Query, Refusal, Uses, canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
@@ -44,14 +44,13 @@ pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
 pub(crate) use upload::{check_upload, offered_extensions};
+pub(crate) use verdict::{Remarks, Verdict};
 
 /// A run that needs more starts again on a thread of its own, so that it holds up no other session.
 const INLINE_FUEL: usize = 200_000;
 /// Of the header, or of the whole message if the script needs its body.
 const INLINE_BYTES: usize = 64 << 10;
 const MAX_FUEL: usize = 50_000_000;
-/// What a string takes beside its text.
-const STRING_BYTES: usize = 48;
 
 const USES: [(&str, Uses); 5] = [
     ("\\Archive", Uses::ARCHIVE),
@@ -92,42 +91,6 @@ pub(crate) struct Filtering {
     /// Where the message is kept.
     pub folder: String,
     pub scripts: Vec<Held>,
-}
-
-pub(crate) enum Verdict {
-    /// As if there were no script.
-    Keep,
-    /// To these folders, and to the outbox. With neither, the message is discarded.
-    File(Vec<Filing>, Vec<Redirect>, Remarks),
-    Reject(String),
-    Defer(Refusal),
-}
-
-/// What a delivery's event tells of its scripts, beside the folders.
-#[derive(Clone, Default)]
-pub(crate) struct Remarks {
-    pub redirected_to: Vec<String>,
-    /// Something that a script wanted was not done.
-    pub has_failed: bool,
-    /// No part of the event: these are made once the message is saved.
-    pub later_changes: Vec<Change>,
-}
-
-impl Verdict {
-    /// Whether the copy that this folder gets will go at the next expunge.
-    pub fn deletes(&self, folder: &str) -> bool {
-        matches!(self, Self::File(filings, ..)
-            if filings.iter().any(|it| it.folder == folder && it.flags.has(Flags::DELETED)))
-    }
-
-    /// The memory that its filings take.
-    pub fn bytes(&self) -> usize {
-        let Self::File(filings, ..) = self else {
-            return 0;
-        };
-        let strings = (filings.iter()).flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
-        strings.map(|it| STRING_BYTES + it.len()).sum()
-    }
 }
 
 /// What a run is told beside the message.
@@ -235,7 +198,10 @@ impl Filtering {
                     return Err(Refusal::Unavailable);
                 }
                 Some(reason) if filings.is_empty() => return Ok(Verdict::Reject(reason)),
-                Some(_) => continue,
+                rejection @ Some(_) => {
+                    remarks.rejection = rejection;
+                    return Ok(Verdict::File(filings, redirects, remarks));
+                }
                 None => {}
             }
             tracked.push((duplicates, std::mem::take(&mut outcome.tracked)));

@@ -89,6 +89,9 @@ pub(super) async fn file<S: MailService>(
         (Verdict::Reject(line), _) => Fate::Rejected(line),
         (_, Err(refusal)) => Fate::Refused(refusal),
         (Verdict::File(filings, _, mut remarks), Ok(places)) => {
+            if let Some(reason) = &remarks.rejection {
+                return Fate::Rejected(rejection(reason));
+            }
             let wanted = filings.iter().map(|it| &it.folder);
             remarks.has_failed |= !wanted.eq(places.iter().map(|it| &it.folder));
             Fate::Accepted(places, Some(remarks))
@@ -136,10 +139,13 @@ fn share_copies(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)
                 filing.flags.has(Flags::DELETED),
             );
             let &mut (filer, at) = filers.entry(key).or_insert((place, filings.len()));
-            let Some(Verdict::File(theirs, ..)) = earlier.get_mut(filer) else {
+            let Some(Verdict::File(theirs, _, remarks)) = earlier.get_mut(filer) else {
                 filings.push(filing);
                 continue;
             };
+            if !remarks.shared_folders.contains(&filing.folder) {
+                remarks.shared_folders.push(filing.folder);
+            }
             let Filing { flags, creates, .. } = &mut theirs[at];
             *creates = creates.or(filing.creates);
             flags.system |= filing.flags.system;
