@@ -1,3 +1,4 @@
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use candor_events::Client;
@@ -11,6 +12,7 @@ use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::recording::Recorded;
 use super::view::View;
+use crate::contained::uncontained;
 use crate::{MailService, Transport};
 
 /// The way to the mail of the account that has logged in, and to no other's.
@@ -185,7 +187,7 @@ impl<S: MailService> User<S> {
         let mut fetcher = Fetcher(connection);
         // The call has no time to wait for that.
         fetcher.make_way_for_probe().await;
-        let reply = self.service.call_for(request, &mut fetcher).await?;
+        let reply = uncontained(pin!(self.service.call_for(request, &mut fetcher))).await?;
         view.absorb_or_miss(reply.news, &mut connection.out);
         Ok(reply.answer)
     }
@@ -222,7 +224,8 @@ impl<S: MailService> User<S> {
             }
             _ => None,
         };
-        let call = std::pin::pin!(self.service.call(request));
+        let call = pin!(self.service.call(request));
+        let call = pin!(uncontained(call));
         match turn {
             Some(turn) => turn.spend_on(call).await,
             None => call.await,

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{Packing, Recipe, ask, ask_without_news, column, grams, kind_of};
 use crate::MailService;
+use crate::contained::contain_waiting;
 use crate::imap::Settings;
 use crate::imap::content::Content;
 use crate::imap::outcome::Failure;
@@ -117,7 +118,7 @@ impl<S: MailService, R: Recipe> Builder<S, R> {
             uids -= &block;
             let _turn = self.settings.summaries.turns.acquire().await;
             drop(self.user.service.admit(&self.user.account, true).await?);
-            self.block(block).await?;
+            (contain_waiting(std::pin::pin!(self.block(block))).await).ok_or(Failure::Broken)??;
         }
         Ok(())
     }

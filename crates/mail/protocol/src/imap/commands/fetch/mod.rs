@@ -10,6 +10,7 @@ use candor_mail::{Message, ModSeq, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
 use super::resync;
+use crate::contained::contain_waiting;
 use crate::imap::content::{Content, envelope_of, structure_of};
 use crate::imap::enabled::Enabled;
 use crate::imap::further_items::{FurtherItems, WantedItems};
@@ -28,6 +29,14 @@ use listed::Listed;
 const DECODED_GROWTH: usize = 10;
 
 pub async fn fetch(
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
+    command: &Fetch,
+) -> Outcome {
+    let answering = std::pin::pin!(answer_all(selection, command));
+    contain_waiting(answering).await.ok_or(Failure::Broken)?
+}
+
+async fn answer_all(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
 ) -> Outcome {

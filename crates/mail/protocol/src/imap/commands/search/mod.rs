@@ -14,9 +14,12 @@ mod text;
 mod thread;
 mod verdict;
 
+use std::pin::pin;
+
 use candor_mail::{ModSeq, Uid, UidSet};
 use candor_mime::Charset;
 
+use crate::contained::contain_waiting;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
@@ -38,9 +41,9 @@ pub async fn search(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Search,
 ) -> Outcome {
-    let result = answer(selection, command).await;
+    let result = contain_waiting(pin!(answer(selection, command))).await;
     selection.connection.hold_nothing();
-    result.map(|()| Done::Plainly)
+    result.ok_or(Failure::Broken)?.map(|()| Done::Plainly)
 }
 
 /// For a search with SAVE, wherever it failed. The commands that the client has sent behind it must
