@@ -24,11 +24,11 @@ class RestoreCase(ArchiveCase):
         self.saved = self.all_mail()
         self.homes = [self.cluster.database_of(user) for user in self.users()]
         self.flush()
-        self.cluster.stop()
         self.bucket = MeteredBucket(self.archive.path)
         self.addCleanup(self.bucket.shutdown)
         self.fleet = RestoringFleet(self.folder / "new", self.bucket, 4, "--archive-key", self.key)
         self.addCleanup(self.fleet.destroy)
+        self.cluster.stop()
         self.fleet.etcd.start()
 
     def start_nodes(self, nodes):

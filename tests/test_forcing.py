@@ -59,6 +59,9 @@ class ForcingCase(ClusterCase):
         self.assertEqual(self.database()["state"], "online")
         return done.stdout
 
+    def confirm_accounts(self):
+        self.assertEqual(self.cluster.command("database confirm-accounts", 0).returncode, 0)
+
     def assert_refused(self, why):
         done = self.force(0, "--accept-data-loss")
         self.assertEqual(done.returncode, 1)
@@ -246,6 +249,7 @@ class DeadNodes(ForcingCase):
         expected += self.deliver(self.b, "new")
         self.a.start()
         self.assert_copies_identical()
+        self.confirm_accounts()
         self.assert_inbox(self.a, expected)
         self.assertEqual(self.set_aside(self.a), [], "it held nothing that was given up")
 
@@ -324,6 +328,7 @@ class TwoTimelines(ForcingCase):
         (b.data / "db0").rename(self.folder / "old-disk/db0")
         b.start()
         self.cluster.wait_healthy()
+        self.confirm_accounts()
         self.assert_inbox(b, expected)
 
 
