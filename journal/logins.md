@@ -29,4 +29,4 @@ way round, too: a remembered password gets in and a wrong one hears "try again".
 **Wrong guess.** The queue first put every address that had logged in to an account ahead of strangers. Guessers at
 such accounts then starved a newcomer until it gave up, after 20 s. Now that favour ends with the first failure, and an
 address's share of the rank is capped, so that within a crowded address one's own failures decide. A flood that
-uses each name only once, from the user's own address or from ever new ones, still can't be told from users.
+uses each name and each password only once, from ever new addresses, still can't be told from users.

@@ -22,12 +22,29 @@ The account's own count of password changes was considered in place of the commi
 Each such order takes a read and a write in etcd. A login to an account that has been through a forcing or a restore takes one more call. Until the confirmation it takes
 a second, and a read of etcd, and without etcd it waits.
 
+## Knowing that the notes are complete
+
+An order is not held up by etcd, since locking out an intruder must always work. So a note can be missing, and the forcing has to know when.
+
+| option | verdict |
+|---|---|
+| Answer 503 to every order while etcd is away | Leaves no gap. But one ordinary outage would fail every change of password, although it took effect |
+| **Stamp the record with etcd's generation and raft term** | Any outage of all of etcd raises the term, and a wipe or restore changes the generation. The active then notes its present commit as "older orders may lack a note", and stamps anew. A forcing that finds an old stamp, or none, makes all logins wait |
+
+Only the second was built. A partition raises no term. So a node that cannot save a note hands it to the database's three nodes, which try etcd, and else keep it in memory and on disk.
+If none saves it and one is silent, the answer is 503.
+
+It costs one write for each database after each election in etcd. And if etcd's leader dies with the database's nodes, all its logins wait although no order may be lost.
+
 ## Restores
 
-A restored cluster has a new etcd. With `--at`, each database's first node marks the notes as incomplete before it restores, so all logins wait.
-`candor restore --dir` does not: it exists to look at the past on one machine, and `candor dev` must serve that mail.
+A restored cluster has a new etcd, so only the archive can tell.
+
+- The answer to an order waits until the archive has its log, or is 10 s behind. So an archive that is complete to within 10 s of now has every confirmed order. Otherwise logins on real hosts wait.
+- `candor restore --at` compares each restored account with the archive's latest state, and leaves notes in the data folders. That reads each directory, and the log since the last page set.
+- A fleet with `--at` does not compare, since a day has far more than 64 orders. All its logins wait.
 
 ## What is left
 
-An order is not held up by etcd, since locking out an intruder must always work. Its note waits in the node's memory. So a forcing still undoes an order unseen if that node
-died before etcd returned, if etcd was wiped or went back, or below level 5. A restore to the latest time undoes those that the archive never got.
+`candor dev` must serve a lost cluster's mail at once, and so lacks the orders from an outage of the archive that lasted until the loss.
+A forcing misses an order if etcd ran but took no note, and all three nodes then lost it. Only refusing orders in those outages would end either.

@@ -1,7 +1,5 @@
 """A forcing or a restore lets nobody in who was locked out, and lets no held mail be destroyed."""
 
-import unittest
-
 from harness import mail
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
@@ -115,7 +113,6 @@ class Forced(AccountSteps, SetAsideCase):
         self.lose_and_force(suspend_without_etcd)
         self.assertEqual(self.login_result(SUSPENDED), "UNAVAILABLE")
 
-    @unittest.expectedFailure
     def test_an_order_of_which_etcd_never_heard_outlasts_a_forcing(self) -> None:
         def suspend_and_forget_the_note() -> None:
             node = self.cluster.nodes[0]

@@ -19,7 +19,7 @@ const DANGERS: &[Danger] = &[
         command: &["user", "delete"],
         switch: None,
         subject: Some("address"),
-        effect: "deletes {} and all its mail, for good",
+        effect: "deletes {} and all its mail, for good unless an archive has them",
     },
     Danger {
         command: &["hold", "release"],

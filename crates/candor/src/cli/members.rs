@@ -164,7 +164,8 @@ pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
          are. Its own token and keys now open nothing. But its disks hold mail, and its config holds \
-         secrets that the nodes share, so wipe both. If you cannot, see docs/operating/tls.md."
+         secrets that the nodes share, so wipe both, and revoke its key in etcd. If you cannot wipe \
+         them, see docs/operating/tls.md."
     ));
     // This fails if the node that answers has just removed itself.
     if let Ok(status) = client.read::<ClusterStatus>(&["status"], &()).await {

@@ -32,6 +32,7 @@ pub mod restore;
 mod restore_plan;
 mod restored_growth;
 mod restored_level;
+mod restored_orders;
 pub mod status;
 mod token;
 pub mod upgrade;

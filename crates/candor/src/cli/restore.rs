@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use candor_admin_api::later_orders::Latest;
 use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
+use candor_cluster::Safeguards;
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
-use candor_host::await_next_lift_step;
+use candor_host::{NotesByDatabase, NotesFile, await_next_lift_step};
 use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
 use candor_process::say;
@@ -19,6 +21,8 @@ use candor_store::Config;
 use super::archive::{Source, archived_identity};
 use super::client::Client;
 use super::init::{Host, parse_host};
+use super::restored_level::RestoredPages;
+use super::restored_orders::{find_undone, has_every_order};
 use super::words::count;
 use crate::dev::Identity;
 
@@ -100,6 +104,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 }
 
 async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
+    // `candor dev` must serve the mail of a lost cluster at once, and does so only on this machine.
+    let may_lack_orders = !options.hosts.is_empty() && !has_every_order(history).await?;
+    // A cluster that was restored from this one may have served since.
+    let latest = options.source.open_latest(&options.from).await;
+    let (latest, mut undone) = (latest.as_ref().unwrap_or(history), NotesByDatabase::new());
     let old = history.description();
     let keys = Keys {
         storage_secret: old.storage_secret,
@@ -155,17 +164,32 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         let (archived, at) = (archived_identity(history, database), options.at);
         let at = at.unwrap_or(UnixMs::LATEST);
         let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
-        match restored.await {
-            Ok(restored) => tell(database, &restored),
+        let restored = match restored.await {
+            Ok(restored) => restored,
             Err(error @ (ArchiveError::LogEnds { .. } | ArchiveError::PagesLost { .. })) => {
                 bail!("{error}. Nothing was restored. Try an earlier --at, or --accept-data-loss")
             }
             Err(error) => bail!("{error}. Nothing was restored"),
-        }
+        };
+        tell(database, &restored);
         level = super::restored_level::find(disks[0], config)?.max(level);
+        let mut orders = Safeguards::default();
+        if options.at.is_some() || restored.cut_short_by.is_some() || !growth.empty.is_empty() {
+            orders = find_undone(
+                RestoredPages::new(disks[0], config),
+                Latest::new(latest, database),
+            )
+            .await?;
+        }
+        if may_lack_orders {
+            orders.merge(&Safeguards::unknown());
+        }
+        undone.extend((orders != Safeguards::default()).then_some((database, orders)));
     }
     for node in &layout.nodes {
-        DataFolder::raise_level(&dir.join(format!("node{node}/data")), level)?;
+        let folder = dir.join(format!("node{node}/data"));
+        DataFolder::raise_level(&folder, level)?;
+        NotesFile::UndoneByRestore.write(&folder, &undone).await?;
     }
     Ok(identity)
 }

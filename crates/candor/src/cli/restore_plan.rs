@@ -9,7 +9,7 @@ use candor_config::{Cluster, RestorePlan, check_archive_url};
 use candor_process::{files, say};
 
 use super::archive::open_history;
-use super::restored_growth;
+use super::{restored_growth, restored_orders};
 
 #[derive(clap::Args)]
 pub struct PlanOptions {
@@ -40,6 +40,8 @@ impl PlanOptions {
         };
         let at = self.at.unwrap_or(UnixMs::LATEST);
         let history = open_history(&url, key_file, self.history.as_deref(), at).await?;
+        let takes_all = self.at.is_none() && !self.accept_data_loss;
+        let has_every_order = takes_all && restored_orders::has_every_order(&history).await?;
         let old = history.description();
         cluster.keys.storage_secret = old.storage_secret;
         (cluster.databases, cluster.log_mib) = (old.databases, old.log_bytes >> 20);
@@ -59,6 +61,7 @@ impl PlanOptions {
             added_databases: growth.members.added_databases,
             has_had_holds: growth.members.has_had_holds,
             left_empty: growth.empty,
+            has_every_order,
         }))
     }
 }

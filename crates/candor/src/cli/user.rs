@@ -106,7 +106,7 @@ pub enum Command {
         after_help = "Its open sessions end. Its mail, UIDs and passwords stay. It can safely be run twice."
     )]
     Rename { address: Address, to: Address },
-    /// Delete an account and all its mail, for good
+    /// Delete an account and all its mail. Only `user restore` brings them back, from an archive
     Delete { address: Address },
 }
 

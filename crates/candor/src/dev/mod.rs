@@ -5,6 +5,7 @@ mod identity;
 mod manifest;
 mod nodes;
 mod plan;
+mod restored;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
@@ -140,6 +141,7 @@ pub async fn run_during(
     };
     archive::note_new_url(&plan)?;
     plan.write()?;
+    restored::release_users(&plan, options).await?;
 
     let mut nodes = Nodes::default();
     let supervise = async {

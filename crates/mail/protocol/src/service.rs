@@ -76,7 +76,7 @@ pub trait MailService: Clone + Send + Sync + 'static {
     fn require_no_undone_lockout(
         &self,
         _account: &Address,
-        _incarnation: candor_mail::Incarnation,
+        _incarnation: Option<candor_mail::Incarnation>,
     ) -> impl Future<Output = Result<(), Refusal>> + Send {
         async { Ok(()) }
     }

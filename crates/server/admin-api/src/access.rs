@@ -2,16 +2,15 @@
 
 use std::time::SystemTime;
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::{Extension, Json};
 use candor_auth::app_password;
 use candor_login::read_record;
 use candor_mail::{AccessEdit, AppPassword, Change};
 use serde::{Deserialize, Serialize};
 
-use super::connection::Operator;
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
 
@@ -40,18 +39,16 @@ pub struct ListedAppPassword {
 
 pub(super) async fn suspend(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, operator, &address, AccessEdit::Suspend).await
+    edit(&admin, &address, AccessEdit::Suspend).await
 }
 
 pub(super) async fn resume(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, operator, &address, AccessEdit::Resume).await
+    edit(&admin, &address, AccessEdit::Resume).await
 }
 
 pub(super) async fn list(
@@ -73,7 +70,6 @@ pub(super) async fn list(
 
 pub(super) async fn add(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<(StatusCode, Json<MadeAppPassword>), ApiError> {
@@ -88,29 +84,17 @@ pub(super) async fn add(
         digest,
         created_unix_seconds: (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs()),
     };
-    edit(&admin, operator, &address, AccessEdit::AddAppPassword(new)).await?;
+    edit(&admin, &address, AccessEdit::AddAppPassword(new)).await?;
     Ok((StatusCode::CREATED, Json(MadeAppPassword { password })))
 }
 
 pub(super) async fn revoke(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path((address, name)): Path<(String, String)>,
 ) -> Result<StatusCode, ApiError> {
-    edit(
-        &admin,
-        operator,
-        &address,
-        AccessEdit::RevokeAppPassword { name },
-    )
-    .await
+    edit(&admin, &address, AccessEdit::RevokeAppPassword { name }).await
 }
 
-async fn edit(
-    admin: &Admin,
-    operator: Operator,
-    address: &str,
-    edit: AccessEdit,
-) -> Result<StatusCode, ApiError> {
-    super::users::edit(admin, operator, address, Change::EditAccess(edit)).await
+async fn edit(admin: &Admin, address: &str, edit: AccessEdit) -> Result<StatusCode, ApiError> {
+    super::users::edit(admin, address, Change::EditAccess(edit)).await
 }

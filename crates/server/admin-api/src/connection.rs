@@ -9,7 +9,7 @@ use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
 use candor_cluster::requester::Effect;
-use candor_protocol::{Caller, Transport};
+use candor_protocol::Transport;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -33,11 +33,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Longer than [`CLOSE_WATCH`] takes to end the connection.
 const MAX_LOOKS: u32 = 500;
 
-/// The client of a request.
+/// Tells whether the client of a request is still there.
 #[derive(Clone)]
-pub(super) struct Operator(Arc<Socket>);
+pub(super) struct Connection(Arc<Socket>);
 
-impl Operator {
+impl Connection {
     pub fn address(&self) -> Option<std::net::IpAddr> {
         Some(self.0.peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
@@ -75,18 +75,11 @@ impl Operator {
     }
 }
 
-impl Caller for Operator {
-    async fn still_waits(&mut self, awake: Duration) -> bool {
-        self.watch();
-        self.is_there(Effect::MayUndoLaterWork, awake).await
-    }
-}
-
 /// `socket` is the one beneath the stream.
 pub async fn serve(stream: impl Transport, socket: Socket, router: Router) -> hyper::Result<()> {
-    let (router, operator) = (TowerToHyperService::new(router), Operator(socket.into()));
+    let (router, connection) = (TowerToHyperService::new(router), Connection(socket.into()));
     let service = service_fn(move |mut request: Request<_>| {
-        request.extensions_mut().insert(operator.clone());
+        request.extensions_mut().insert(connection.clone());
         let (began, response) = (Instant::now(), router.call(request));
         async move {
             let Ok(mut response) = response.await;

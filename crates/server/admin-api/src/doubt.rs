@@ -12,6 +12,8 @@ use candor_login::{Meaning, NamedAccount};
 use candor_mail::{
     AccessEdit, Account, Address, Change, Operation, Query, Refusal, RetentionChange,
 };
+use candor_mail::{Answer, RetentionAnswer, RetentionQuery};
+use candor_protocol::MailService;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -23,7 +25,7 @@ use super::{Admin, ApiError, Shared};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
-    \"try again\". Create the missing accounts, repeat any new password, \
+    \"try again\", and so does each login that an undone order may have locked out. Create the missing accounts, repeat any new password, \
     suspension, deletion or hold that was undone, then run `candor database confirm-accounts --all`.";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl UndoneOrder {
                 Safeguard::Suspension => "suspension".into(),
                 Safeguard::Deletion => "deletion".into(),
                 Safeguard::LegalHold => "legal hold".into(),
+                Safeguard::Unknown => "unknown order".into(),
             },
         }
     }
@@ -87,7 +90,11 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
             found.closed_to_logins.push(id);
             continue;
         };
-        (found.closed_to_logins).extend((!undone.dropped.is_empty()).then_some(id));
+        let has_unknown = undone
+            .notes
+            .iter()
+            .any(|it| it.safeguard == Safeguard::Unknown);
+        (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
         for note in undone.notes {
             let lack = find_lack(&admin, id, &note).await;
             if !matches!(lack, Ok(Lack::Nothing)) {
@@ -124,9 +131,8 @@ pub(super) async fn confirm(
     Path(id): Path<u32>,
 ) -> Result<StatusCode, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    match (host.ask_database(database, Operation::Query(Query::AccountsConfirmed))).await {
-        Err(Refusal::AccountsInDoubt) => {}
-        answer => return Ok(answer.map(|_| StatusCode::NO_CONTENT)?),
+    if !host.are_accounts_in_doubt(database).await? {
+        return Ok(StatusCode::NO_CONTENT);
     }
     let undone = host.undone_safeguards(database).await?;
     for note in &undone.notes {
@@ -144,6 +150,8 @@ enum Lack {
     Nothing,
     Order(Box<NamedAccount>),
     OrderAndAccount,
+    /// The address now leads to this account, which lacks the order, and may be another person's.
+    OrderOfAlias(Address),
 }
 
 async fn find_lack(
@@ -152,20 +160,45 @@ async fn find_lack(
     note: &SafeguardNote,
 ) -> Result<Lack, ApiError> {
     let address = note.account.parse()?;
-    if admin.host().database_of(&address) != database {
+    let meaning = admin.meaning(&address).await?;
+    if note.safeguard == Safeguard::Unknown || admin.host().database_of(&address) != database {
         return Ok(Lack::Nothing);
     }
     // An account that is added anew has none of the old passwords, but it is the same person's.
     let binds_new_account = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
-    Ok(match admin.meaning(&address).await? {
+    Ok(match meaning {
         Meaning::FirstAddress(account)
             if binds_new_account || !account.profile.incarnation.is_in_first_timeline() =>
         {
             Lack::Order(Box::new(account))
         }
         Meaning::Unused if binds_new_account => Lack::OrderAndAccount,
+        Meaning::Alias(_, account) if binds_new_account => {
+            match has_order(admin, &account, note).await? {
+                true => Lack::Nothing,
+                false => Lack::OrderOfAlias(account.name().clone()),
+            }
+        }
+        Meaning::Orphan { alias, .. } if binds_new_account => Lack::OrderOfAlias(alias.account),
         _ => Lack::Nothing,
     })
+}
+
+/// For a suspension or a hold.
+async fn has_order(
+    admin: &Admin,
+    account: &NamedAccount,
+    note: &SafeguardNote,
+) -> Result<bool, Refusal> {
+    if note.safeguard == Safeguard::Suspension {
+        return Ok(account.profile.access.is_suspended);
+    }
+    let query = Operation::Query(Query::Retention(RetentionQuery::HeldSince));
+    let hold = admin.service.ask(&account.first_address, query).await?;
+    Ok(matches!(
+        hold,
+        Answer::Retention(RetentionAnswer::HeldSince(Some(_)))
+    ))
 }
 
 /// Otherwise a first login or an import would make the account later, without its order.
@@ -192,6 +225,14 @@ async fn make_up_for(
         Lack::Nothing => return Ok(()),
         Lack::Order(account) => account,
         Lack::OrderAndAccount => return Err(Refusal::Unavailable.into()),
+        Lack::OrderOfAlias(account) => {
+            let UndoneOrder { order, .. } = UndoneOrder::new(database, note.clone(), false);
+            return Err(ApiError::UndoneOrderOfAlias {
+                order,
+                alias: note.account.parse()?,
+                account,
+            });
+        }
     };
     let change = match note.safeguard {
         Safeguard::LegalHold => Change::Retention(RetentionChange::PlaceHold),

@@ -36,6 +36,19 @@ pub enum ApiError {
         "too few nodes have saved the revocation, so a restore of etcd could undo it. Repeat this once half of the nodes are up"
     )]
     RevocationUnsaved,
+    #[error(
+        "the order is in force, but etcd and a node of database {0} are away, so a forcing could undo it. Repeat it once either is back"
+    )]
+    OrderUnnoted(DatabaseId),
+    #[error(
+        "the {order} of {alias} was undone, and that address is now an alias of {account}. Give \
+         that account the order, or delete the alias. Then confirm again"
+    )]
+    UndoneOrderOfAlias {
+        order: String,
+        alias: Address,
+        account: Address,
+    },
     #[error("the request's sender shows no sign of life, so nothing was changed")]
     SenderSilent,
     #[error("the request's body did not arrive within {0} s")]
@@ -149,6 +162,7 @@ impl IntoResponse for ApiError {
             Self::Move(_, MoveRefusal::NotRecorded) => StatusCode::SERVICE_UNAVAILABLE,
             Self::UserExists(_)
             | Self::HoldInDoubt
+            | Self::UndoneOrderOfAlias { .. }
             | Self::Move(..)
             | Self::TargetDown(_)
             | Self::TargetFull { .. }
@@ -177,6 +191,7 @@ impl IntoResponse for ApiError {
             | Self::SwitchoverUnfinished(_)
             | Self::PreferenceUnrecorded(_)
             | Self::RevocationUnsaved
+            | Self::OrderUnnoted(_)
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });

@@ -77,6 +77,7 @@ pub(super) async fn run(
         })?;
         let of_sources = admin.overseer.membership().highest_source_timeline;
         let floor = floor.max(of_sources.unwrap_or_default());
+        host.doubt_unnoted_orders(database).await?;
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
     }
     Ok(Json(report))

@@ -1,8 +1,8 @@
 //! Legal holds: `docs/operating/retention.md`.
 
+use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::{Extension, Json};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Change, Operation, Query, RETENTION_LEVEL, Refusal};
@@ -11,7 +11,6 @@ use candor_protocol::MailService;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::connection::Operator;
 use super::{Admin, ApiError, Shared, users};
 
 const DATABASES_AT_ONCE: usize = 32;
@@ -73,13 +72,12 @@ impl Admin {
 
 pub(super) async fn place(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     admin.require_retention_level()?;
     admin.note_first_hold().await?;
     let change = Change::Retention(RetentionChange::PlaceHold);
-    users::edit(&admin, operator, &address, change).await?;
+    users::edit(&admin, &address, change).await?;
     if let Some((history, runtime)) = admin.host().archive() {
         let history = history.clone();
         let noting = runtime.spawn(async move { history.note_legal_hold().await });
@@ -97,12 +95,11 @@ pub(super) async fn place(
 
 pub(super) async fn release(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     admin.require_retention_level()?;
     let change = Change::Retention(RetentionChange::ReleaseHold);
-    users::edit(&admin, operator, &address, change).await
+    users::edit(&admin, &address, change).await
 }
 
 pub(super) async fn show(

@@ -21,6 +21,8 @@ pub mod health;
 pub mod holds;
 pub mod import;
 pub mod incidents;
+pub mod lasting_orders;
+pub mod later_orders;
 pub mod members;
 mod metrics;
 pub mod moves;

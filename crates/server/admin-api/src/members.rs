@@ -6,7 +6,7 @@ use std::ops::Range;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_cluster::{LinkKey, Member, Orders, PublicLinkKey, TokenHash};
+use candor_cluster::{LinkKey, Member, Membership, Orders, PublicLinkKey, TokenHash};
 use candor_config::{check_host_and_port, check_rack_name, new_token, token_hash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -20,6 +20,7 @@ use super::{Admin, ApiError, Shared};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
+const SERIALS_LEVEL: u64 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Added {
@@ -82,6 +83,13 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
         };
         let is_new = orders.members.added.insert(id, member.clone()).is_none();
+        if !is_new && orders.levels.cluster >= SERIALS_LEVEL {
+            let new = token
+                .iter()
+                .map(|it| token_hash(id, it).1)
+                .chain([link_key.public(id).to_hex()]);
+            number_credentials(&mut orders.members, id, new);
+        }
         if is_new || orders.members.link_keys.iter().any(|it| it.0 == id) {
             orders.members.link_keys.insert(link_key.public(id));
         }
@@ -115,6 +123,28 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
         link_key: (link_public_keys.contains(&link_key.public(id))).then_some(link_key),
         link_public_keys,
     }))
+}
+
+/// Ranks the new ones above all that the node has had. A second call changes nothing.
+fn number_credentials(members: &mut Membership, node: NodeId, new: impl Iterator<Item = String>) {
+    let tokens = members
+        .token_hashes
+        .iter()
+        .filter(|it| it.0 == node)
+        .map(|it| it.1.clone());
+    let keys = members
+        .link_keys
+        .iter()
+        .filter(|it| it.0 == node)
+        .map(PublicLinkKey::to_hex);
+    let serials = &mut members.credential_serials;
+    let last = tokens
+        .chain(keys)
+        .map(|it| *serials.entry(it).or_default())
+        .max();
+    for credential in new {
+        serials.entry(credential).or_insert(last.unwrap_or(0) + 1);
+    }
 }
 
 /// The nodes that were added at this address, and that the coordinator now knows at another.
@@ -159,11 +189,11 @@ pub struct Removal {
     pub accept_shared_secrets: bool,
 }
 
-/// How the node would get in after its removal, as far as this node's config shows, and the remedy.
-fn lasting_access(admin: &Admin, node: NodeId) -> Option<&'static str> {
+/// How the node would get in after its removal, as far as the nodes that answer know, and the remedy.
+async fn lasting_access(admin: &Admin, node: NodeId) -> Option<&'static str> {
     let (nodes, keys) = (admin.host().nodes(), admin.host().keyring().public_keys());
     let lacks_key = |other: &NodeId| *other != node && keys.iter().all(|it| it.0 != *other);
-    if !admin.overseer.has_own_token() {
+    if !admin.overseer.has_own_token() || admin.events.is_shared_token_in_use(node).await {
         Some("its admin_token is the one that all nodes share. Give each node its own")
     } else if admin.has_cleartext_links && nodes.iter().any(lacks_key) {
         Some("with peer_secret it can pass for any node that has no link_key. Give each node one")
@@ -191,7 +221,9 @@ pub(super) async fn remove(
         true => admin.readings.need_of(host, node).await,
         false => Some(format!("node {node} had a copy a moment ago; try again")),
     };
-    let access = lasting_access(&admin, node).filter(|_| !removal.accept_shared_secrets);
+    let access = lasting_access(&admin, node)
+        .await
+        .filter(|_| !removal.accept_shared_secrets);
     let change = |orders: &mut Orders| {
         orders.recall(&admin.overseer.membership());
         if orders.members.removed.contains(&node) {

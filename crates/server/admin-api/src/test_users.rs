@@ -59,6 +59,8 @@ pub(super) async fn ensure(State(admin): Shared, body: Bytes) -> Result<Json<Ens
         .buffer_unordered(DATABASES_AT_ONCE)
         .try_fold(0, |sum, created| async move { Ok(sum + created) })
         .await?;
+    // So that a new cluster of `candor dev` has complete notes of orders by the time it is ready.
+    admin.host().renew_all_safeguards().await;
     Ok(Json(Ensured { created }))
 }
 

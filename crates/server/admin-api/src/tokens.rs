@@ -3,6 +3,7 @@
 //!
 //! From level 5 on a hash is stored after the *seal* of the operator's token that made it, and counts
 //! only while the configs have that token. So whoever stole it keeps nothing once it is replaced.
+//! Older ones get the seal of the day on which the upgrade was finished.
 
 use std::time::{Duration, Instant};
 
@@ -84,10 +85,11 @@ impl Admin {
             token_hash(OPERATOR, token).1,
             self.overseer.operator_seals(),
         );
-        let mut keys = seals
-            .iter()
-            .map(|it| sealed(it, &hash))
-            .chain([hash.clone()]);
+        let mut keys = seals.iter().map(|it| sealed(it, &hash)).chain(
+            self.overseer
+                .has_seal_of_older_tokens()
+                .then(|| hash.clone()),
+        );
         let known = keys.find_map(|it| self.overseer.named_token(&it));
         let NamedToken { name, role, .. } = known.ok_or(ApiError::BadToken)?;
         let role = role_named(&role).ok_or(ApiError::BadToken)?;
@@ -139,11 +141,25 @@ fn sealed(seal: &str, hash: &str) -> String {
 /// Those that are not revoked, and have not ended with the operator's token.
 fn valid<'a>(members: &'a Membership, seals: &[String]) -> impl Iterator<Item = &'a NamedToken> {
     let counts = |key: &str| {
-        key.split_once('_')
-            .is_none_or(|(seal, _)| seals.iter().any(|it| it == seal))
+        let own = key.split_once('_').map(|it| it.0);
+        own.or(members.seal_of_older_tokens.as_deref())
+            .is_none_or(|seal| seals.iter().any(|it| it == seal))
     };
     (members.named_tokens.iter())
         .filter_map(move |(key, token)| token.as_ref().filter(|_| counts(key)))
+}
+
+/// For `upgrade finish`.
+pub(crate) fn seal_older_tokens(admin: &Admin, orders: &mut Orders) {
+    orders.recall(&admin.overseer.membership());
+    let members = &mut orders.members;
+    let has_unsealed = members.named_tokens.keys().any(|it| !it.contains('_'));
+    if orders.levels.cluster >= SEALS_LEVEL
+        && has_unsealed
+        && members.seal_of_older_tokens.is_none()
+    {
+        members.seal_of_older_tokens = admin.overseer.operator_seals().into_iter().next();
+    }
 }
 
 fn role_named(name: &str) -> Option<Role> {

@@ -1,6 +1,5 @@
 //! What `candor migrate` and `candor user export` ask of an account, and special uses.
 
-use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
@@ -11,7 +10,6 @@ use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
 use serde::{Deserialize, Serialize};
 
-use super::connection::Operator;
 use super::error::parse_body;
 use super::routes::TransferCall;
 use super::{ApiError, Shared};
@@ -117,13 +115,12 @@ fn terms_of(operation: &Operation) -> Option<(Option<TransferCall>, u64)> {
 
 pub(super) async fn set_uses(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let SpecialUses { folder: name, uses } = parse_body(&body)?;
     let uses = parse_uses(&uses)?;
-    super::users::edit(&admin, operator, &address, Change::SetUses { name, uses }).await
+    super::users::edit(&admin, &address, Change::SetUses { name, uses }).await
 }
 
 pub(crate) fn parse_uses(words: &[String]) -> Result<Uses, ApiError> {

@@ -71,9 +71,13 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
         (orders.levels.finish(level, &members))
             .map_err(|nodes| refusal(&nodes, "have not told the coordinator of their release yet"))
     };
-    admin.coordinator.change_orders(raise).await?;
+    let finish = |orders: &mut Orders| {
+        raise(orders).map(|()| crate::tokens::seal_older_tokens(&admin, orders))
+    };
+    admin.coordinator.change_orders(finish).await?;
     ask_all(&admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(&admin, level)).await;
+    admin.host().renew_all_safeguards().await;
     Ok(Json(survey(&admin, level).await))
 }
 

@@ -8,11 +8,11 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use candor_disk::DatabaseId;
 use candor_login::{Meaning, Record, Secret, read_record};
+use candor_mail::{AccessEdit, CommitPoint, MAX_APP_NAME_BYTES};
 use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
 use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
-use super::connection::Operator;
 use super::error::parse_body;
 use super::routes::Subject;
 pub(super) use super::user_restore::run as restore;
@@ -106,7 +106,6 @@ impl Admin {
     /// Whatever has the address already is left as it is, but for an alias of a deleted account.
     async fn create(
         &self,
-        operator: &Operator,
         address: &Address,
         secret: Secret,
         quota_bytes: Option<u64>,
@@ -117,7 +116,7 @@ impl Admin {
         };
         let create = Change::CreateAccounts(vec![(address.clone(), account)]);
         while self.change(address, create.clone()).await? == Answer::Created(0) {
-            self.vacate(operator, address).await?;
+            self.vacate(address).await?;
         }
         Ok(())
     }
@@ -135,12 +134,11 @@ fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiE
 
 pub(super) async fn add(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     body: Bytes,
 ) -> Result<(Extension<Subject>, Result<StatusCode, ApiError>), ApiError> {
     let user: NewUser = parse_body(&body)?;
     let secret = secret(user.password, user.password_hash)?;
-    let created = admin.create(&operator, &user.address, secret, user.quota_bytes);
+    let created = admin.create(&user.address, secret, user.quota_bytes);
     let result = created.await.map(|()| StatusCode::CREATED);
     Ok((Extension(Subject(user.address)), result))
 }
@@ -192,74 +190,93 @@ async fn fill_in(admin: &Admin, user: &mut User) -> Result<(), ApiError> {
 
 pub(super) async fn set_password(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let new: NewPassword = parse_body(&body)?;
     let hash = admin.hash(secret(new.password, new.password_hash)?).await?;
-    edit(&admin, operator, &address, Change::SetPassword { hash }).await
+    edit(&admin, &address, Change::SetPassword { hash }).await
 }
 
 pub(super) async fn set_quota(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let NewQuota { quota_bytes: bytes } = parse_body(&body)?;
-    edit(&admin, operator, &address, Change::SetQuota { bytes }).await
+    edit(&admin, &address, Change::SetQuota { bytes }).await
 }
 
 pub(super) async fn delete(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.require_no_undone_hold(&address.parse()?).await?;
-    let result = edit_by_name(&admin, &operator, address.parse()?, Change::DeleteAccount).await;
-    // An earlier try may have deleted it without hearing so.
-    if let Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) = result {
-        let first_address = match result {
-            Ok(ref first_address) => first_address.clone(),
-            Err(_) => admin.first_address(&address.parse()?).await?,
-        };
-        _ = admin.events.erase(&first_address).await;
+    let name = address.parse()?;
+    admin.require_no_undone_hold(&name).await?;
+    if let Some(account) = admin.meaning(&name).await?.into_account() {
+        _ = admin.events.erase_once_deleted(&account).await;
+    }
+    let result = edit_by_name(&admin, &name, &Change::DeleteAccount).await;
+    let (account, committed) = match &result {
+        Ok((account, committed)) => (account.clone(), Some(*committed)),
+        // An earlier try may have deleted it without hearing so.
+        Err(ApiError::Refused(Refusal::NoSuchAccount)) => (admin.first_address(&name).await?, None),
+        Err(_) => return result.map(|_| StatusCode::NO_CONTENT),
+    };
+    _ = admin.events.erase(&account).await;
+    admin
+        .make_order_last(&account, &Change::DeleteAccount, committed)
+        .await?;
+    result.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Changes the account of that name or first address.
+pub(super) async fn edit(
+    admin: &Admin,
+    address: &str,
+    change: Change,
+) -> Result<StatusCode, ApiError> {
+    let name = address.parse()?;
+    let result = edit_by_name(admin, &name, &change).await;
+    match (&result, &change) {
+        (Ok((account, committed)), _) => {
+            admin
+                .make_order_last(account, &change, Some(*committed))
+                .await?
+        }
+        // An earlier try may have revoked it without hearing so.
+        (
+            Err(ApiError::Refused(Refusal::Invalid(_))),
+            Change::EditAccess(AccessEdit::RevokeAppPassword { name: app }),
+        ) if app.len() <= MAX_APP_NAME_BYTES => {
+            admin
+                .make_order_last(&admin.first_address(&name).await?, &change, None)
+                .await?
+        }
+        _ => {}
     }
     result.map(|_| StatusCode::NO_CONTENT)
 }
 
-/// For a change that overwrites or destroys, and so must not be sent once its operator has gone.
-pub(super) async fn edit(
-    admin: &Admin,
-    operator: Operator,
-    address: &str,
-    change: Change,
-) -> Result<StatusCode, ApiError> {
-    edit_by_name(admin, &operator, address.parse()?, change).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
-/// Gives the account's first address.
+/// Gives the account's first address, and a commit that includes the change.
 async fn edit_by_name(
     admin: &Admin,
-    operator: &Operator,
-    name: Address,
-    change: Change,
-) -> Result<Address, ApiError> {
+    name: &Address,
+    change: &Change,
+) -> Result<(Address, CommitPoint), ApiError> {
     let request = Request {
         account: name.clone(),
         incarnation: None,
         operation: Operation::Change(change.clone()),
         watch: None,
     };
-    match admin.send_for(operator, request).await {
+    match admin.send(request).await {
         Err(Refusal::NoSuchAccount) => {}
-        result => return Ok(result.map(|()| name)?),
+        result => return Ok((name.clone(), result?.committed)),
     }
-    let account = admin.renamed_to(&name).await?;
-    admin
-        .send_for(operator, crate::names::request_for(&account, change))
+    let account = admin.renamed_to(name).await?;
+    let reply = admin
+        .send(crate::names::request_for(&account, change.clone()))
         .await?;
-    Ok(account.first_address)
+    Ok((account.first_address, reply.committed))
 }

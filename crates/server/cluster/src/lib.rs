@@ -20,7 +20,7 @@ pub use coordinator::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, LastSeen, Orders,
     PlannerLease,
 };
-pub use coordinator::{Safeguard, SafeguardNote, Safeguards};
+pub use coordinator::{Safeguard, SafeguardNote, Safeguards, UnbrokenRun};
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};

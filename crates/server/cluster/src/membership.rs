@@ -24,6 +24,13 @@ pub struct Membership {
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub link_keys: BTreeSet<PublicLinkKey>,
+    /// Level 5. For the token hashes and public link keys of a node that was added again, in
+    /// hexadecimal: which repeat gave each, from zero.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub credential_serials: BTreeMap<String, u32>,
+    /// Level 5. The highest of those that each node has run with. All lower ones have ended.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub serials_in_use: BTreeMap<NodeId, u32>,
     /// How often each node's drain has begun or ended. So it is odd while the node drains.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_changes: BTreeMap<NodeId, u64>,
@@ -51,6 +58,9 @@ pub struct Membership {
     /// By their hashes. `None` once revoked.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub named_tokens: BTreeMap<String, Option<NamedToken>>,
+    /// Level 5. The seal of the operator's token, for the named tokens that were stored without one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seal_of_older_tokens: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,10 +166,41 @@ impl Membership {
                 has_later_order = true;
             }
         }
+        if self.seal_of_older_tokens.is_none() && other.seal_of_older_tokens.is_some() {
+            self.seal_of_older_tokens
+                .clone_from(&other.seal_of_older_tokens);
+            has_later_order = true;
+        }
+        has_later_order |= keep_highest(&mut self.credential_serials, &other.credential_serials);
+        has_later_order |= keep_highest(&mut self.serials_in_use, &other.serials_in_use);
         has_later_order || has_higher_source || before != size(self)
+    }
+
+    /// Whether the node has since run with a token and key from a later `node add`.
+    pub fn is_replaced(&self, node: NodeId, credential: &str) -> bool {
+        let serials = self
+            .credential_serials
+            .get(credential)
+            .zip(self.serials_in_use.get(&node));
+        serials.is_some_and(|(serial, in_use)| serial < in_use)
     }
 
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+}
+
+/// Returns whether `own` has changed.
+fn keep_highest<Key: Ord + Clone>(
+    own: &mut BTreeMap<Key, u32>,
+    other: &BTreeMap<Key, u32>,
+) -> bool {
+    let mut has_changed = false;
+    for (key, value) in other {
+        if own.get(key) < Some(value) {
+            own.insert(key.clone(), *value);
+            has_changed = true;
+        }
+    }
+    has_changed
 }

@@ -60,6 +60,16 @@ impl Cluster {
         all.iter().filter(|it| it.0 == OPERATOR).map(seal).collect()
     }
 
+    /// Which repeat of `node add` wrote this config, if there were any.
+    pub fn own_serial(&self, me: NodeId, known: &Membership) -> Option<u32> {
+        let key = self.link_keys.own.as_ref().map(|it| it.public(me).to_hex());
+        let own = key
+            .into_iter()
+            .chain([token_hash(me, &self.keys.admin_token).1]);
+        own.filter_map(|it| known.credential_serials.get(&it).copied())
+            .min()
+    }
+
     /// The config has the last word on the nodes that it lists. But a token that was given in place
     /// of a listed one counts as long as that does.
     pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {
@@ -70,6 +80,8 @@ impl Cluster {
         let all = (self.token_hashes.iter()).chain(known.token_hashes.iter().filter(is_new));
         let reissued = (known.reissued.iter()).filter(|it| self.token_hashes.contains(&it.0));
         let all = all.chain(reissued.map(|it| &it.1));
-        (all.filter(|it| !known.removed.contains(&it.0)).cloned()).collect()
+        (all.filter(|it| !known.removed.contains(&it.0) && !known.is_replaced(it.0, &it.1))
+            .cloned())
+        .collect()
     }
 }

@@ -95,7 +95,7 @@ pub(crate) struct Shared {
     pub clocks: Clocks,
     pub node_numbers: NodeNumbers,
     pub level: crate::level::KnownLevel,
-    pub unsaved_safeguards: crate::safeguards::Unsaved,
+    pub notes: crate::safeguards::Notes,
     pub redirect_waits: Notify,
     pub recorder: Recorder,
     pub archive: std::sync::OnceLock<crate::archive::Archive>,
@@ -163,7 +163,7 @@ impl Host {
             clocks: Clocks::default(),
             node_numbers: NodeNumbers::default(),
             level: Default::default(),
-            unsaved_safeguards: Default::default(),
+            notes: crate::safeguards::Notes::new(&settings.data_folder),
             redirect_waits: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             archive: Default::default(),
@@ -211,7 +211,7 @@ impl Host {
         host.0.links.start(peer_listener, Arc::new(host.clone()));
         tokio::spawn(vouching::keep_saving(host.clone(), settings.data_folder));
         tokio::spawn(crate::level::keep(host.clone()));
-        tokio::spawn(crate::safeguards::save_notes(host.clone()));
+        tokio::spawn(crate::safeguards::keep(host.clone()));
         tokio::spawn(vouching::enrol(host.clone()));
         tokio::spawn(moving::find_moved_copies(host.clone()));
         tokio::spawn(host.0.coordinator.clone().keep_up());

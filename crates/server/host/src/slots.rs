@@ -106,10 +106,9 @@ impl Host {
                 return result;
             }
             if let Ok(reply) = &result
-                && crate::safeguards::of(&request.operation).is_some()
+                && let Operation::Change(change) = &request.operation
             {
-                // Boxed, or every call's future would have room for it.
-                Box::pin(self.note_safeguard(database, request, reply.committed)).await;
+                self.note_safeguard(database, &request.account, change, reply.committed);
             }
             if let Some(result) = self.unless_moved(&request.account, database, result) {
                 return result;

@@ -268,6 +268,7 @@ fn restore_source(
         at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
         bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
+        has_every_order: plan.has_every_order,
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),
     }))

@@ -96,7 +96,7 @@ impl MailService for HostService {
     async fn require_no_undone_lockout(
         &self,
         account: &Address,
-        incarnation: Incarnation,
+        incarnation: Option<Incarnation>,
     ) -> Result<(), Refusal> {
         Box::pin(self.host.require_no_undone_lockout(account, incarnation)).await
     }

@@ -23,7 +23,7 @@ use crate::{Flags, FolderId, Refusal, UidSet};
 /// changes to entries are admitted only while this many times their bytes are to be had.
 const ENTRY_SAFETY_FACTOR: u64 = 4;
 /// More than one step of a long change adds. A change that adds less in all never pauses.
-const STEP_BYTES: u64 = 2 << 20;
+pub(crate) const STEP_BYTES: u64 = 2 << 20;
 /// What an account may have of each without regard to the disk.
 const EXEMPT_KEYWORD_BYTES: u64 = 64 << 10;
 const EXEMPT_NAME_BYTES: u64 = 16 << 10;

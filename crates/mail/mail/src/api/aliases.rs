@@ -37,6 +37,11 @@ impl Incarnation {
         self.password_changes != ANY_PASSWORD_CHANGES
     }
 
+    /// False if its sessions were ended in between, as by a new password. A stronger hash ends none.
+    pub fn has_same_sessions(&self, other: &Self) -> bool {
+        self.account_id() == other.account_id() && self.password_changes == other.password_changes
+    }
+
     /// Then no forcing or restore can have undone a change of the account.
     pub fn is_in_first_timeline(&self) -> bool {
         self.timeline == self.created_in

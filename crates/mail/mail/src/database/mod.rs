@@ -23,7 +23,7 @@ mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica, Witness, Witnesses};
@@ -107,6 +107,7 @@ pub struct Database {
     return_space: bool,
     stride: Stride,
     cluster_level: Option<Arc<AtomicU64>>,
+    has_had_no_hold: Arc<AtomicBool>,
     outputs: VecDeque<Output>,
 }
 
@@ -138,6 +139,7 @@ impl Database {
             return_space: true,
             stride: Stride::USUAL,
             cluster_level: None,
+            has_had_no_hold: Arc::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -156,6 +158,12 @@ impl Database {
     /// Whether spare free pages go back to the file system. Those that have gone are taken back either way.
     pub fn with_return_space(mut self, return_space: bool) -> Self {
         self.return_space = return_space;
+        self
+    }
+
+    /// True while the cluster is known never to have had a legal hold, so that none can have been undone.
+    pub fn with_word_on_holds(mut self, has_had_no_hold: Arc<AtomicBool>) -> Self {
+        self.has_had_no_hold = has_had_no_hold;
         self
     }
 
@@ -393,6 +401,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
+            has_had_no_hold: self.has_had_no_hold.load(Ordering::Relaxed),
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }

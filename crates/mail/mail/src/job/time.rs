@@ -17,6 +17,8 @@ pub(crate) struct Time {
     pub served_seconds: u64,
     /// The format level that every node is known to read.
     pub cluster_level: Option<u64>,
+    /// The cluster is known never to have had a legal hold.
+    pub has_had_no_hold: bool,
 }
 
 impl Time {

@@ -1,7 +1,8 @@
 //! A held account destroys no mail. An entry that would go joins its [`hidden`](crate::transfer::hidden)
 //! mail instead, with its reference to the stored message, and none of that expires.
 //!
-//! A forcing or a restore may undo a hold. So until the accounts are confirmed, every account keeps its mail.
+//! A forcing or a restore may undo a hold. So until the accounts are confirmed, every account keeps its mail,
+//! unless the cluster has never had a hold.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
@@ -81,7 +82,8 @@ impl Mailbox<'_> {
         if self.is_under_legal_hold {
             return Ok(true);
         }
-        let may_be_held = !doubt::are_confirmed(pages, now.timeline)?
+        let may_be_held = !now.has_had_no_hold
+            && !doubt::are_confirmed(pages, now.timeline)?
             && level::allows(pages, crate::RETENTION_LEVEL)?;
         if may_be_held {
             let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
@@ -101,7 +103,7 @@ impl Mailbox<'_> {
             return Ok(Advance::default());
         }
         let name = self.name_of(pages, plan.folder)?;
-        keeping(pages, name, plan.uids.len())
+        self.keeping(pages, name, plan.uids.len())
     }
 
     /// Before the folder loses its name.
@@ -116,7 +118,7 @@ impl Mailbox<'_> {
             && self.decide_to_keep(pages, now)?
         {
             let messages = self.folder(pages, named.id)?.messages;
-            return keeping(pages, name, messages);
+            return self.keeping(pages, name, messages);
         }
         Ok(Advance::default())
     }
@@ -149,16 +151,20 @@ impl Mailbox<'_> {
         }
         Err(Stop::broken("a folder has no name"))
     }
-}
 
-/// Such a change frees nothing, so a full disk refuses it.
-fn keeping(pages: &mut dyn WritePages, name: String, messages: u64) -> Result<Advance> {
-    let disk_bytes = messages.saturating_mul(KEPT_ENTRY_BYTES + name.len() as u64);
-    disk_space::require_for_entries(pages, disk_bytes)?;
-    Ok(Advance {
-        kept_from: Some(name),
-        ..Advance::admitted(disk_bytes)
-    })
+    /// Such a change frees nothing, so a full disk refuses it. A small one that keeps mail only out
+    /// of doubt is exempt, as a small MOVE is.
+    fn keeping(&self, pages: &mut dyn WritePages, name: String, messages: u64) -> Result<Advance> {
+        let disk_bytes = messages.saturating_mul(KEPT_ENTRY_BYTES + name.len() as u64);
+        let is_exempt = !self.is_under_legal_hold && disk_bytes <= disk_space::STEP_BYTES;
+        if !is_exempt {
+            disk_space::require_for_entries(pages, disk_bytes)?;
+        }
+        Ok(Advance {
+            kept_from: Some(name),
+            ..Advance::admitted(if is_exempt { 0 } else { disk_bytes })
+        })
+    }
 }
 
 /// For entries that leave their folder for good: keeps them if they are `kept_from` a folder of some

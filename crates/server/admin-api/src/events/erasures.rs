@@ -1,11 +1,15 @@
 //! Has every node erase a deleted account's events. The node that took the deletion and two others
 //! keep the order in their data folders, until each has done so.
+//!
+//! The deletion's answer may be lost. So they get a *pending* order first, and look up whether that
+//! account is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use candor_mail::Address;
+use candor_login::NamedAccount;
+use candor_mail::{AccountId, Address, Answer, Operation, Query, Refusal, Request};
 use candor_process::files::replace_private;
 use candor_process::small_file;
 use candor_replica::NodeId;
@@ -28,6 +32,11 @@ const OTHER_KEEPERS: usize = 2;
 /// So neither one lost disk loses an order, nor one slow disk delays the answer.
 const SAVES_BEFORE_ANSWER: usize = 2;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
+/// An older release would take a pending order in the file for a final one.
+const PENDING_ORDERS_LEVEL: u64 = 5;
+/// No deletion is sent this late.
+const PENDING_FOR: Duration = Duration::from_secs(600);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCOUNTS_AT_ONCE: usize = 1000;
 /// Beyond this the oldest orders go, and a node that is down keeps those events until they expire.
 const MAX_ORDERS: usize = 100_000;
@@ -46,10 +55,27 @@ pub(super) struct Owed {
 pub(super) struct Order {
     account: String,
     nodes: BTreeSet<NodeId>,
+    /// While the order is pending, the account that must go first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    awaits: Option<AccountId>,
 }
 
 fn age(time: Timestamp) -> Duration {
     (Timestamp::now().duration_since(time).try_into()).unwrap_or_default()
+}
+
+/// A final order replaces the account's earlier pending ones.
+fn insert(orders: &mut BTreeMap<Timestamp, Order>, mut time: Timestamp, order: Order) {
+    if order.awaits.is_none() {
+        orders.retain(|&at, it| it.awaits.is_none() || it.account != order.account || at > time);
+    }
+    while orders.contains_key(&time) {
+        time += Duration::from_nanos(1);
+    }
+    orders.insert(time, order);
+    if orders.len() > MAX_ORDERS {
+        orders.pop_first();
+    }
 }
 
 impl Owed {
@@ -58,14 +84,11 @@ impl Owed {
         let (sender, is_saved) = oneshot::channel();
         {
             // Another node's clock may be ahead, and the next owner's events must stay.
-            let (mut orders, mut time) = (self.orders.lock(), deleted_at.min(Timestamp::now()));
-            while orders.contains_key(&time) {
-                time += Duration::from_nanos(1);
-            }
-            orders.insert(time, order);
-            if orders.len() > MAX_ORDERS {
-                orders.pop_first();
-            }
+            insert(
+                &mut self.orders.lock(),
+                deleted_at.min(Timestamp::now()),
+                order,
+            );
             let mut awaiting = self.awaiting_save.lock();
             awaiting.retain(|it| !it.is_closed());
             awaiting.push(sender);
@@ -78,14 +101,30 @@ impl Owed {
     /// How long ago the account was last deleted, if some node has yet to erase its events.
     pub fn age_for(&self, account: &str) -> Option<Duration> {
         let orders = self.orders.lock();
-        Some(age(*orders.iter().rfind(|it| it.1.account == account)?.0))
+        Some(age(*orders
+            .iter()
+            .rfind(|it| it.1.account == account && it.1.awaits.is_none())?
+            .0))
     }
 }
 
 impl Events {
     /// The task ends once the order would outlast the loss of a node, or that has failed.
     pub(crate) fn erase(&self, account: &Address) -> JoinHandle<()> {
+        self.give_order(account, None)
+    }
+
+    /// The same, before the account's deletion is sent.
+    pub(crate) fn erase_once_deleted(&self, account: &NamedAccount) -> JoinHandle<()> {
+        self.give_order(
+            &account.first_address,
+            Some(account.profile.incarnation.account_id()),
+        )
+    }
+
+    fn give_order(&self, account: &Address, awaits: Option<AccountId>) -> JoinHandle<()> {
         let order = Order {
+            awaits,
             account: account.to_string(),
             nodes: self.host.nodes().iter().copied().collect(),
         };
@@ -130,12 +169,56 @@ impl Events {
             .ok()
     }
 
+    /// Makes the pending orders final whose accounts are gone: all, or those of one address.
+    pub(super) async fn settle_pending_erasures(&self, only: Option<&str>) {
+        let pending = Vec::from_iter(
+            (self.erasures.orders.lock().iter())
+                .filter(|(_, it)| only.is_none_or(|only| it.account == only))
+                .filter_map(|(&time, it)| Some((time, it.awaits?, it.account.parse().ok()?)))
+                .take(ACCOUNTS_AT_ONCE),
+        );
+        let settling = pending
+            .into_iter()
+            .map(|(time, id, account)| self.settle_erasure(time, id, account));
+        _ = timeout(LOOKUP_TIMEOUT, join_all(settling)).await;
+    }
+
+    async fn settle_erasure(&self, given_at: Timestamp, id: AccountId, account: Address) {
+        let request = Request {
+            account,
+            incarnation: None,
+            operation: Operation::Query(Query::Account),
+            watch: None,
+        };
+        let asked_at = Timestamp::now();
+        let deleted_at = match self.host.call(request).await.map(|it| it.answer) {
+            Err(Refusal::NoSuchAccount) => Some(asked_at),
+            // The next owner's events must stay.
+            Ok(Answer::Account(_, it)) if it.account_id() != id => Some(given_at),
+            Ok(_) if age(given_at) > PENDING_FOR => None,
+            _ => return,
+        };
+        let mut orders = self.erasures.orders.lock();
+        if let Some((order, time)) = orders.remove(&given_at).zip(deleted_at) {
+            insert(
+                &mut orders,
+                time,
+                Order {
+                    awaits: None,
+                    ..order
+                },
+            );
+        }
+        self.erasures.to_save.notify_one();
+    }
+
     /// The file has a loop of its own, since the disk may hang.
     pub(super) async fn keep_erasing(self, data_folder: PathBuf) {
         let send = async {
             loop {
                 self.erasures.to_send.notified().await;
                 while !self.erasures.orders.lock().is_empty() {
+                    self.settle_pending_erasures(None).await;
                     let nodes = BTreeSet::from_iter(
                         self.erasures
                             .orders
@@ -158,7 +241,7 @@ impl Events {
             return;
         }
         let (times, accounts): (Vec<_>, Vec<_>) = (self.erasures.orders.lock().iter())
-            .filter(|(_, order)| order.nodes.contains(&node))
+            .filter(|(_, order)| order.awaits.is_none() && order.nodes.contains(&node))
             .take(ACCOUNTS_AT_ONCE)
             .map(|(&time, order)| (time, (order.account.clone(), age(time))))
             .unzip();
@@ -217,7 +300,8 @@ impl Events {
     }
 
     async fn save_orders(&self, file: &Path) -> bool {
-        let (path, orders) = (file.to_owned(), self.erasures.orders.lock().clone());
+        let (path, mut orders) = (file.to_owned(), self.erasures.orders.lock().clone());
+        orders.retain(|_, it| it.awaits.is_none() || self.host.level() >= PENDING_ORDERS_LEVEL);
         let save = move || replace_private(&path, &serde_json::to_string(&orders)?);
         matches!(spawn_blocking(save).await, Ok(Ok(())))
     }

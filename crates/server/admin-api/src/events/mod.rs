@@ -4,6 +4,7 @@ mod erasures;
 pub mod history;
 mod knowledge;
 mod last_logins;
+mod notes;
 mod revocations;
 pub mod timings;
 pub mod troubles;
@@ -62,6 +63,8 @@ enum Question {
     Extent,
     AddedDatabases,
     Records(Vec<DatabaseId>),
+    HasOwnToken,
+    KeepNote(DatabaseId, candor_cluster::SafeguardNote),
 }
 
 impl Events {
@@ -104,7 +107,10 @@ impl Events {
             Question::KeepErasure(time, order) => {
                 serde_json::to_vec(&self.erasures.keep(time, order).await)
             }
-            Question::OwedErasure(account) => serde_json::to_vec(&self.erasures.age_for(&account)),
+            Question::OwedErasure(account) => {
+                self.settle_pending_erasures(Some(&account)).await;
+                serde_json::to_vec(&self.erasures.age_for(&account))
+            }
             Question::Timings => {
                 let all = Operation::ALL
                     .iter()
@@ -121,6 +127,10 @@ impl Events {
                 serde_json::to_vec(&())
             }
             Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
+            Question::KeepNote(database, note) => {
+                serde_json::to_vec(&self.host.take_over_note(database, note).await)
+            }
+            Question::HasOwnToken => serde_json::to_vec(&self.overseer.has_own_token()),
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
             Question::Extent => serde_json::to_vec(&self.own_extent()),
             Question::AddedDatabases => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use candor_cluster::Membership;
 use candor_replica::NodeId;
 
-use super::{Events, QUICK_ANSWER_TIMEOUT, Question};
+use super::{ANSWER_TIMEOUT, Events, QUICK_ANSWER_TIMEOUT, Question};
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -51,6 +51,16 @@ impl Events {
         self.overseer
             .learn(&revoking(answers.into_iter().flat_map(|it| it.1)));
         are_most
+    }
+
+    /// Whether any node but `leaving` still has a config whose token is not its own.
+    pub(crate) async fn is_shared_token_in_use(&self, leaving: NodeId) -> bool {
+        let (answers, _) = self
+            .ask_each::<bool>(&self.nodes_up(), Question::HasOwnToken, ANSWER_TIMEOUT)
+            .await;
+        answers
+            .iter()
+            .any(|&(node, has_own)| node != leaving && !has_own)
     }
 
     pub(super) async fn save_revocations(&self, hashes: Vec<String>) -> bool {

@@ -1,16 +1,15 @@
 //! Adding and deleting aliases.
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::{Extension, Json};
 use candor_login::Meaning;
 use candor_mail::{Address, NameEdit};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::NameError;
-use crate::connection::Operator;
 use crate::error::parse_body;
 use crate::routes::note_account;
 use crate::{ApiError, Shared};
@@ -56,7 +55,6 @@ pub struct RefusedAlias {
 
 pub(crate) async fn add(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(alias): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
@@ -67,7 +65,7 @@ pub(crate) async fn add(
     if alias == *account.name() {
         return Err(NameError::IsAccount(alias).into());
     }
-    match admin.point(&operator, &alias, &account, None).await? {
+    match admin.point(&alias, &account, None).await? {
         true => Ok(StatusCode::CREATED),
         false => Ok(StatusCode::NO_CONTENT),
     }
@@ -75,7 +73,6 @@ pub(crate) async fn add(
 
 pub(crate) async fn import(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     body: Bytes,
 ) -> Result<Json<ImportedAliases>, ApiError> {
     let NewAliases { aliases } = parse_body(&body)?;
@@ -84,10 +81,10 @@ pub(crate) async fn import(
         let rule = format!("nothing was imported: send at most {MAX_IMPORTED} aliases at once");
         return Err(ApiError::BadRequest(rule));
     }
-    let (admin, operator) = (&admin, &operator);
+    let admin = &admin;
     let additions = aliases.into_iter().map(|new| async move {
         let result = match admin.account_named(&new.account).await {
-            Ok(account) => admin.point(operator, &new.alias, &account, None).await,
+            Ok(account) => admin.point(&new.alias, &account, None).await,
             Err(error) => Err(error),
         };
         (new.alias, result)
@@ -110,7 +107,6 @@ pub(crate) async fn import(
 
 pub(crate) async fn delete(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let address: Address = address.parse()?;
@@ -125,7 +121,7 @@ pub(crate) async fn delete(
                 let naming = account.profile.naming.clone();
                 let (name, version) = (naming.name, naming.version);
                 admin
-                    .edit_naming(&operator, &account, NameEdit::SetName { name, version })
+                    .edit_naming(&account, NameEdit::SetName { name, version })
                     .await?;
             }
             alias
@@ -134,6 +130,6 @@ pub(crate) async fn delete(
             return Err(NameError::taken(&address, &owner).into());
         }
     };
-    admin.remove_alias(&operator, &address, alias).await?;
+    admin.remove_alias(&address, alias).await?;
     Ok(StatusCode::NO_CONTENT)
 }

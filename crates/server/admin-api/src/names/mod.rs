@@ -11,10 +11,9 @@ mod validities;
 use axum::http::StatusCode;
 use candor_login::{Meaning, NamedAccount, retire_name};
 use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Change, NameEdit, Operation};
-use candor_mail::{Refusal, Request};
+use candor_mail::{Refusal, Reply, Request};
 use candor_protocol::MailService;
 
-use crate::connection::Operator;
 use crate::{Admin, ApiError};
 
 #[derive(Debug, thiserror::Error)]
@@ -104,35 +103,23 @@ impl Admin {
         }
     }
 
-    pub(crate) async fn send_for(
-        &self,
-        operator: &Operator,
-        request: Request,
-    ) -> Result<(), Refusal> {
-        self.ask_for(operator, request).await.map(drop)
-    }
-
-    async fn ask_for(&self, operator: &Operator, request: Request) -> Result<Answer, Refusal> {
-        match self.service.call_for(request, &mut operator.clone()).await {
+    pub(crate) async fn send(&self, request: Request) -> Result<Reply, Refusal> {
+        match self.service.call(request).await {
             // Only since the account was read.
             Err(Refusal::PasswordChanged | Refusal::Suspended) => Err(Refusal::Unavailable),
-            result => result.map(|it| it.answer),
+            result => result,
         }
     }
 
-    async fn edit_naming(
-        &self,
-        operator: &Operator,
-        account: &NamedAccount,
-        edit: NameEdit,
-    ) -> Result<Answer, Refusal> {
-        self.ask_for(operator, request_for(account, Change::EditNames(edit)))
-            .await
+    async fn edit_naming(&self, account: &NamedAccount, edit: NameEdit) -> Result<Answer, Refusal> {
+        Ok(self
+            .send(request_for(account, Change::EditNames(edit)))
+            .await?
+            .answer)
     }
 
     async fn swap_alias(
         &self,
-        operator: &Operator,
         address: &Address,
         from: Option<Alias>,
         to: Option<Alias>,
@@ -143,23 +130,17 @@ impl Admin {
             operation: Operation::Change(Change::EditNames(NameEdit::SwapAlias { from, to })),
             watch: None,
         };
-        self.send_for(operator, request).await
+        self.send(request).await.map(drop)
     }
 
-    async fn remove_alias(
-        &self,
-        operator: &Operator,
-        address: &Address,
-        alias: Alias,
-    ) -> Result<(), ApiError> {
+    async fn remove_alias(&self, address: &Address, alias: Alias) -> Result<(), ApiError> {
         retire_name(&self.service, address, &alias).await?;
-        Ok((self.swap_alias(operator, address, Some(alias), None)).await?)
+        Ok((self.swap_alias(address, Some(alias), None)).await?)
     }
 
     /// Makes the address lead to the account. False if it did so already.
     async fn point(
         &self,
-        operator: &Operator,
         address: &Address,
         account: &NamedAccount,
         claimed_at: Option<u32>,
@@ -188,8 +169,7 @@ impl Admin {
             retire_name(&self.service, address, orphan).await?;
         }
         if !account.profile.naming.has_aliases {
-            self.edit_naming(operator, account, NameEdit::ExpectAliases)
-                .await?;
+            self.edit_naming(account, NameEdit::ExpectAliases).await?;
         }
         let wanted = Alias {
             account: account.first_address.clone(),
@@ -198,23 +178,18 @@ impl Admin {
         };
         // Even one that stays is written, so that no deletion which was given up can still remove it.
         let kept = old.clone().filter(|_| !is_new && claimed_at.is_none());
-        self.swap_alias(operator, address, old, kept.or(Some(wanted)))
-            .await?;
+        self.swap_alias(address, old, kept.or(Some(wanted))).await?;
         Ok(is_new)
     }
 
     /// For an address at which no account could be made. Removes an alias that leads nowhere, or says what is there.
-    pub(crate) async fn vacate(
-        &self,
-        operator: &Operator,
-        address: &Address,
-    ) -> Result<(), ApiError> {
+    pub(crate) async fn vacate(&self, address: &Address) -> Result<(), ApiError> {
         match self.meaning(address).await? {
             Meaning::Unused => Ok(()),
             Meaning::Orphan {
                 alias,
                 is_in_doubt: false,
-            } => self.remove_alias(operator, address, alias).await,
+            } => self.remove_alias(address, alias).await,
             Meaning::Orphan { alias, .. } => {
                 let (alias, account) = (address.clone(), alias.account);
                 Err(NameError::IsAlias { alias, account }.into())

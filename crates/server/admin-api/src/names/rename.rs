@@ -3,7 +3,6 @@
 //! Its mail stays at its first address. The new name is first made an alias, and then the account
 //! takes that alias for its name.
 
-use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -13,7 +12,6 @@ use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
 use super::NameError;
-use crate::connection::Operator;
 use crate::error::parse_body;
 use crate::routes::note_account;
 use crate::{Admin, ApiError, Shared};
@@ -26,7 +24,6 @@ pub struct NewName {
 
 pub(crate) async fn run(
     State(admin): Shared,
-    Extension(operator): Extension<Operator>,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
@@ -39,7 +36,7 @@ pub(crate) async fn run(
         }
         found => found?,
     };
-    let result = admin.rename(&operator, &account, &to).await;
+    let result = admin.rename(&account, &to).await;
     note_account(
         &account.first_address,
         if result.is_ok() { &to } else { account.name() },
@@ -48,30 +45,68 @@ pub(crate) async fn run(
 }
 
 impl Admin {
-    async fn rename(
-        &self,
-        operator: &Operator,
-        account: &NamedAccount,
-        to: &Address,
-    ) -> Result<(), ApiError> {
-        let name = Some(to.clone()).filter(|it| *it != account.first_address);
+    async fn rename(&self, account: &NamedAccount, to: &Address) -> Result<(), ApiError> {
         let version = account.profile.naming.version;
-        if name.is_some() {
-            let mut masters = self.master_users.iter();
-            if let Some(master) = masters.find(|it| [to, &account.first_address].contains(it)) {
-                return Err(NameError::IsMaster(master.clone()).into());
-            }
-            if account.name() != to {
-                self.require_claimable(account, to).await?;
-            }
-            self.point(operator, to, account, Some(version)).await?;
-            if account.name() != to {
-                self.outrank_earlier_holders(operator, account, to).await?;
-            }
+        if *to == account.first_address {
+            self.edit_naming(
+                account,
+                NameEdit::SetName {
+                    name: None,
+                    version,
+                },
+            )
+            .await?;
+            return Ok(());
         }
-        let edit = NameEdit::SetName { name, version };
-        self.edit_naming(operator, account, edit).await?;
+        let mut masters = self.master_users.iter();
+        if let Some(master) = masters.find(|it| [to, &account.first_address].contains(it)) {
+            return Err(NameError::IsMaster(master.clone()).into());
+        }
+        if account.name() != to {
+            self.require_claimable(account, to).await?;
+        }
+        let is_new_alias = self.point(to, account, Some(version)).await?;
+        let result = self.take_name(account, to).await;
+        if let (Err(error), true) = (&result, is_new_alias) {
+            let is_final = !matches!(error, ApiError::Refused(it) if it.is_temporary());
+            self.withdraw_claim(account, to, is_final).await?;
+        }
+        result
+    }
+
+    async fn take_name(&self, account: &NamedAccount, name: &Address) -> Result<(), ApiError> {
+        if account.name() != name {
+            self.outrank_earlier_holders(account, name).await?;
+        }
+        let (name, version) = (Some(name.clone()), account.profile.naming.version);
+        self.edit_naming(account, NameEdit::SetName { name, version })
+            .await?;
         Ok(())
+    }
+
+    /// Removes the alias that a failed rename has made, unless it may have been the name, or may yet become it.
+    async fn withdraw_claim(
+        &self,
+        account: &NamedAccount,
+        name: &Address,
+        is_final: bool,
+    ) -> Result<(), Refusal> {
+        let Meaning::Alias(alias, now) = self.meaning(name).await? else {
+            return Ok(());
+        };
+        let version = account.profile.naming.version;
+        let has_failed = match now.profile.naming.version.wrapping_sub(version) {
+            0 => is_final,
+            1 => now.name() != name,
+            _ => false,
+        };
+        match has_failed
+            && alias.account == account.first_address
+            && alias.claimed_at == Some(version)
+        {
+            true => self.swap_alias(name, Some(alias), None).await,
+            false => Ok(()),
+        }
     }
 
     /// For an address that a call has found to have no account: the one that has been renamed to it.
@@ -126,7 +161,6 @@ impl Admin {
     /// For an account that a restore has made again. False if it has been given a name since.
     pub(crate) async fn give_name_back(
         &self,
-        operator: &Operator,
         (first_address, id): (&Address, candor_mail::AccountId),
         name: &Address,
     ) -> Result<bool, ApiError> {
@@ -135,7 +169,7 @@ impl Admin {
                 if account.profile.incarnation.account_id() == id
                     && account.profile.naming.version == 0 =>
             {
-                self.rename(operator, &account, name).await.map(|()| true)
+                self.rename(&account, name).await.map(|()| true)
             }
             _ => Ok(false),
         }

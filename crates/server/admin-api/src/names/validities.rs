@@ -5,7 +5,6 @@ use candor_mail::{Address, Answer, Export, Exported, NAME_FLOORS_LEVEL, NameEdit
 use candor_mail::{Operation, Query};
 use candor_protocol::MailService;
 
-use crate::connection::Operator;
 use crate::{Admin, ApiError};
 
 impl Admin {
@@ -28,7 +27,6 @@ impl Admin {
     /// Before the account takes the name, and after it has claimed it, so that no other holder comes between.
     pub(super) async fn outrank_earlier_holders(
         &self,
-        operator: &Operator,
         account: &NamedAccount,
         name: &Address,
     ) -> Result<(), ApiError> {
@@ -41,7 +39,7 @@ impl Admin {
         else {
             return Ok(());
         };
-        let renumber = || self.edit_naming(operator, account, NameEdit::Renumber { above });
+        let renumber = || self.edit_naming(account, NameEdit::Renumber { above });
         while renumber().await? != Answer::Created(0) {}
         Ok(())
     }

@@ -71,6 +71,12 @@ impl Overseer {
         self.0.cluster.operator_seals()
     }
 
+    /// False once the operator's token has been changed since they were sealed.
+    pub fn has_seal_of_older_tokens(&self) -> bool {
+        let seal = self.0.membership.borrow().seal_of_older_tokens.clone();
+        seal.is_none_or(|it| self.operator_seals().contains(&it))
+    }
+
     /// Only hashes are compared, so the time that it takes tells nothing of a token.
     pub async fn holder_of(&self, token: &str) -> Option<NodeId> {
         let TokenHash(_, hash) = token_hash(OPERATOR, token);
@@ -102,7 +108,7 @@ impl Overseer {
         self.0.membership.send_if_modified(|known| {
             let has_changed = known.merge(news);
             // Before any node is added, or it could link without its key.
-            host.keyring().add(&known.link_keys);
+            host.keyring().follow(known);
             known.removed.iter().for_each(|&it| host.remove_node(it));
             (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
             if let Some(order) = &known.default_folders {
@@ -145,12 +151,48 @@ impl Overseer {
             _ = known.wait_for(|it| it.removed.contains(&me)) => {}
             () = self.follow_coordinator() => {}
             () = self.keep_in_coordinator() => {}
+            () = self.tell_host_of_holds() => {}
+            () = self.end_earlier_credentials(roster) => {}
             () = self.keep_in_folder(folder, roster) => {}
         }
         format!(
             "node {me} has been removed from the cluster, and its number is never used again. \
              To bring this host back, use `candor node add`, with an empty data folder"
         )
+    }
+
+    /// Only once this process is admitted, since another may be running with those. Never ends.
+    async fn end_earlier_credentials(&self, roster: &Roster) {
+        roster.await_admission().await;
+        let (me, mut changes) = (self.0.host.me(), self.0.membership.subscribe());
+        loop {
+            let serial = self.0.cluster.own_serial(me, &changes.borrow_and_update());
+            if let Some(serial @ 1..) = serial {
+                self.learn(&Membership {
+                    serials_in_use: [(me, serial)].into(),
+                    ..Membership::default()
+                });
+            }
+            (changes.changed().await).expect("`self` has the sender");
+        }
+    }
+
+    /// Only once both the data folder and the coordinator have been read. Never ends.
+    async fn tell_host_of_holds(&self) {
+        _ = self.0.has_read_members.subscribe().wait_for(|it| *it).await;
+        loop {
+            match self.0.coordinator.orders().await {
+                Ok(orders) => break self.learn(&orders.members),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+        let mut changes = self.0.membership.subscribe();
+        loop {
+            self.0
+                .host
+                .set_has_had_holds(changes.borrow_and_update().has_had_holds);
+            (changes.changed().await).expect("`self` has the sender");
+        }
     }
 
     async fn follow_coordinator(&self) {

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::sender::Sender;
 use super::{About, Role};
-use crate::connection::Operator;
+use crate::connection::Connection;
 use crate::events::history::NAME_LOOKUP_TIMEOUT;
 use crate::{Admin, ApiError};
 
@@ -92,7 +92,7 @@ pub(super) async fn check(
         _ => return Err(ApiError::BadToken),
     };
     let (holder, is_unrevoked) = guard.admin.last_known_holder(&token, about.role).await?;
-    let connection = request.extensions().get::<Operator>().cloned();
+    let connection = request.extensions().get::<Connection>().cloned();
     let connection = connection.expect("`serve` gives each request its client");
     let parts = request
         .extract_parts::<Path<BTreeMap<String, String>>>()

@@ -14,14 +14,14 @@ use futures_util::future::BoxFuture;
 use tokio::time::timeout;
 
 use super::Role;
-use crate::connection::Operator;
+use crate::connection::Connection;
 use crate::{Admin, ApiError};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Sender {
     pub admin: Arc<Admin>,
-    pub connection: Operator,
+    pub connection: Connection,
     pub token: String,
     /// What the route demands.
     pub role: Role,

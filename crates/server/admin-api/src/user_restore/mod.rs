@@ -26,7 +26,6 @@ use candor_mail::{AccountPart, INBOX, Query, Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
-use super::connection::Operator;
 use super::error::parse_body;
 use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
@@ -77,7 +76,6 @@ pub struct UserRestored {
 
 /// A restore, as it was asked for.
 struct Order {
-    operator: Operator,
     is_admins: bool,
     /// As it was given, and the first address that it stands for today.
     name: Address,
@@ -92,7 +90,6 @@ struct Order {
 pub(super) async fn run(
     State(admin): Shared,
     Extension(Holder { role, .. }): Extension<Holder>,
-    Extension(operator): Extension<Operator>,
     Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<UserRestored>, ApiError> {
@@ -104,7 +101,6 @@ pub(super) async fn run(
         return Err(ApiError::BeyondRole { needed, held });
     }
     let order = Order {
-        operator,
         is_admins: role >= Role::Admin,
         name,
         user,

@@ -96,7 +96,7 @@ pub(super) async fn prepare(
     }
     if let Some(name) = name.filter(|_| revival == Revival::MadeBefore && order.is_admins)
         && admin
-            .give_name_back(&order.operator, (user, service.account_id()), &name)
+            .give_name_back((user, service.account_id()), &name)
             .await?
     {
         done.name = Some(name);

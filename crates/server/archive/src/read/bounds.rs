@@ -98,6 +98,13 @@ impl History {
         Ok(changed)
     }
 
+    /// All that any database saved before this time is archived. `None` if one has no mark.
+    pub async fn all_complete_until(&self) -> Result<Option<UnixMs>> {
+        let marks = self.last_marks().await?;
+        let until = |id| Some(marks.get(&DatabaseId(id))?.until);
+        Ok((0..self.database_count().await?).map(until).min().flatten())
+    }
+
     async fn last_marks(&self) -> Result<BTreeMap<DatabaseId, CompletenessMark>> {
         let mut marks = self.marks_where(|_| true).await?.unwrap_or_default();
         marks.sort_by_key(|it| (it.timeline, it.end.position, it.until));

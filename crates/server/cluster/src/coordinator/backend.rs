@@ -63,6 +63,8 @@ pub struct Progress {
     pub revision: u64,
     /// Read afterwards, from a member that has reached that revision.
     pub raft_index: u64,
+    /// Rises with each election, and so with each outage of the whole of etcd.
+    pub raft_term: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

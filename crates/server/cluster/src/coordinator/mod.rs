@@ -26,4 +26,5 @@ pub use client::Coordinator;
 pub use error::CoordinatorError;
 pub use fleet::{Orders, PlannerLease};
 pub use restores::LastSeen;
+pub use restores::UnbrokenRun;
 pub use safeguards::{Safeguard, SafeguardNote, Safeguards};

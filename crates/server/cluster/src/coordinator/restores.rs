@@ -51,6 +51,17 @@ pub(super) struct Sighting {
     revision: u64,
     asked_at: Instant,
     connections: u64,
+    raft_term: u64,
+    /// This process has found the coordinator wiped or restored.
+    has_forgotten: bool,
+}
+
+/// A time during which the coordinator has neither forgotten anything nor been down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnbrokenRun {
+    /// Changes with each wipe or restore. Zero for the built-in coordinator.
+    pub nonce: u64,
+    pub raft_term: u64,
 }
 
 /// What a node keeps of etcd across its own restarts.
@@ -131,6 +142,8 @@ impl Coordinator {
                 revision: seen.revision,
                 asked_at: Instant::now(),
                 connections: 0,
+                raft_term: 0,
+                has_forgotten: false,
             });
         }
     }
@@ -138,6 +151,31 @@ impl Coordinator {
     /// A watch shows records as they are stored. See [`candor_replica::Assignment::as_of`].
     pub async fn generation(&self) -> Result<u64, CoordinatorError> {
         Ok(self.look(Instant::now() + CALL_TIMEOUT).await?.id())
+    }
+
+    pub async fn present_run(&self) -> Result<UnbrokenRun, CoordinatorError> {
+        self.look(Instant::now() + CALL_TIMEOUT).await?;
+        if self.last_seen_run().is_none() {
+            self.record_raft_index(&mut None).await?;
+        }
+        (self.last_seen_run())
+            .ok_or_else(|| CoordinatorError::unavailable("it has just been wiped"))
+    }
+
+    pub fn last_seen_run(&self) -> Option<UnbrokenRun> {
+        let Sighting {
+            nonce, raft_term, ..
+        } = (*self.sighting().lock())?;
+        let nonce = match self.backend() {
+            Backend::Etcd(_) => nonce?,
+            _ => 0,
+        };
+        Some(UnbrokenRun { nonce, raft_term })
+    }
+
+    /// Whether it has been wiped or restored since this node's last process saw it.
+    pub fn has_forgotten(&self) -> bool {
+        self.sighting().lock().is_some_and(|it| it.has_forgotten)
     }
 
     pub(super) fn was_just_in(&self, generation: u64) -> bool {
@@ -261,12 +299,17 @@ impl Coordinator {
         if sighting.is_some_and(|last| last.asked_at > asked_at) {
             return;
         }
+        let nonce = found.generation.map(|it| it.nonce);
+        let has_forgotten =
+            sighting.is_some_and(|it| it.has_forgotten || it.nonce.is_some() && it.nonce != nonce);
         let last = sighting.replace(Sighting {
             id: found.id(),
-            nonce: found.generation.map(|it| it.nonce),
+            nonce,
             revision: found.progress.map_or(0, |it| it.revision),
             asked_at,
             connections: *self.connections_made().borrow(),
+            raft_term: found.progress.map_or(0, |it| it.raft_term),
+            has_forgotten,
         });
         if last.is_some_and(|last| last.id != found.id()) {
             tracing::warn!(

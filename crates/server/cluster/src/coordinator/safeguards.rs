@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
-use super::{Coordinator, CoordinatorError};
+use super::{Coordinator, CoordinatorError, UnbrokenRun};
 
 const MAX_NOTES: usize = 64;
 const MAX_DROPPED_EPOCHS: usize = 16;
@@ -27,6 +27,8 @@ pub enum Safeguard {
     Suspension,
     Deletion,
     LegalHold,
+    /// A restore could not tell what became of the account afterwards.
+    Unknown,
 }
 
 impl Safeguard {
@@ -52,12 +54,27 @@ pub struct SafeguardNote {
     pub commit: Commit,
 }
 
+impl SafeguardNote {
+    /// No log has its commit, and every order of the restored cluster is later.
+    pub fn undone_by_restore(account: String, safeguard: Safeguard) -> Self {
+        Self {
+            account,
+            safeguard,
+            is_lifted: false,
+            commit: (Epoch(0), Position(u64::MAX)),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Safeguards {
     /// The last of each account and kind, oldest first.
     pub notes: Vec<SafeguardNote>,
-    /// Of the notes for which there was no room, the last commit in each epoch.
+    /// An order up to one of these commits may have no note. There is at most one for each epoch.
     pub dropped: Vec<Commit>,
+    /// While this lasts, each later order gets a note before it is confirmed.
+    #[serde(default)]
+    pub complete_during: Option<UnbrokenRun>,
 }
 
 impl Record for Safeguards {
@@ -68,8 +85,8 @@ impl Safeguards {
     /// For a database that may lack any order. No log has this commit.
     pub fn unknown() -> Self {
         Self {
-            notes: Vec::new(),
             dropped: vec![(Epoch(u32::MAX), Position(u64::MAX))],
+            ..Self::default()
         }
     }
 
@@ -151,7 +168,7 @@ mod tests {
         };
         Safeguards {
             notes: vec![note],
-            dropped: Vec::new(),
+            ..Safeguards::default()
         }
     }
 

@@ -58,6 +58,12 @@ impl LinkKey {
     }
 }
 
+impl PublicLinkKey {
+    pub fn to_hex(&self) -> String {
+        hex::encode(self.1)
+    }
+}
+
 impl fmt::Debug for Keyring {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Keyring(..)")
@@ -94,6 +100,13 @@ impl Keyring {
     /// From now on their nodes must sign, each with any of its keys.
     pub fn add(&self, keys: &BTreeSet<PublicLinkKey>) {
         self.public.write().extend(keys);
+    }
+
+    /// Takes up the keys of added nodes, and drops those that have been replaced.
+    pub fn follow(&self, members: &crate::Membership) {
+        let mut public = self.public.write();
+        public.extend(&members.link_keys);
+        public.retain(|it| !members.is_replaced(it.0, &it.to_hex()));
     }
 
     pub fn public_keys(&self) -> BTreeSet<PublicLinkKey> {

@@ -50,6 +50,8 @@ pub struct RestoreSource {
     pub at: UnixMs,
     pub bounds: RestoreBounds,
     pub accepts_loss: bool,
+    /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
+    pub has_every_order: bool,
     pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
     pub plan_file: PathBuf,
@@ -193,8 +195,7 @@ impl Restoring {
         id: DatabaseId,
         nodes: Vec<NodeId>,
     ) -> Result<(), Failure> {
-        // Going back may undo any new password or suspension, so logins wait for the operator.
-        if self.source.at != UnixMs::LATEST {
+        if !self.source.has_every_order {
             let doubt_all = |noted: &mut Safeguards| noted.merge(&Safeguards::unknown());
             let noting = host.0.coordinator.change_safeguards(id, doubt_all);
             noting.await.map_err(io::Error::other)?;

@@ -143,8 +143,14 @@ impl<Service: MailService> Gate<Service> {
         let account = account.filter(|it| it.name() == name);
         if let Some(it) = &account {
             let (address, incarnation) = (&it.first_address, it.profile.incarnation);
-            let check = self.service.require_no_undone_lockout(address, incarnation);
+            let check = self
+                .service
+                .require_no_undone_lockout(address, Some(incarnation));
             check.await.or(Err(Denial::Unavailable))?;
+            if address != name {
+                let check = self.service.require_no_undone_lockout(name, None);
+                check.await.or(Err(Denial::Unavailable))?;
+            }
         }
         Ok(account)
     }
@@ -285,6 +291,8 @@ impl<Service: MailService> Gate<Service> {
                 Outcome::Undecided { .. } => Err(Denial::Unavailable),
             };
         }
+        // Boxed, or every session's future would have room for it.
+        let attempt = Box::pin(self.throttle.admit_password(attempt, password)).await?;
         let (passwords, rank) = (&self.passwords, attempt.rank);
         let subject = hash.unwrap_or(account.as_str());
         let guess = passwords.fingerprint(subject, password);

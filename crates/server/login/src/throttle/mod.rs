@@ -7,6 +7,8 @@
 //! each failure dearer for strangers. And an origin that has logged in to an account before answers
 //! only for its failures at that account, not for its neighbours' at others.
 //!
+//! A password has a debt too, so that one cannot be tried at every account from ever new origins.
+//!
 //! Each account and each origin has one keeper, a node that counts for the whole cluster. An attempt
 //! asks the two in turn. `books` is what a keeper does, and `hold` is how it is reached.
 
@@ -37,6 +39,9 @@ use hold::{Hold, Ledger};
 const CREDIT_TIMEOUT: Duration = Duration::from_secs(20);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Its keeper learns only so many bits of a password's hash. No flood can run up that many debts.
+const PASSWORD_BITS: u32 = 24;
+
 pub struct Throttle {
     /// Otherwise debts only set the order in which passwords are hashed, and stay on this node.
     is_enforced: bool,
@@ -53,6 +58,10 @@ pub struct Attempt {
     wrong: Arc<Mutex<RecentGuesses>>,
     /// At the account's keeper, and at the origin's.
     holds: Option<(Hold, Hold)>,
+    /// With the origin, whose later failures with that password are free.
+    at_password: Option<(Hold, Fingerprint)>,
+    origin: Origin,
+    is_familiar: bool,
     outcome: Outcome,
 }
 
@@ -80,14 +89,31 @@ impl Throttle {
         account: &Address,
         is_shared: bool,
     ) -> Result<Attempt, Denial> {
-        let deadline = Instant::now() + CREDIT_TIMEOUT;
-        loop {
-            match self.try_begin(origin, account, is_shared).await? {
-                Some(attempt) => return Ok(attempt),
-                None if Instant::now() < deadline => sleep(CREDIT_POLL_INTERVAL).await,
-                None => return Err(Denial::Unavailable),
-            }
+        until_decided(|| self.try_begin(origin, account, is_shared)).await
+    }
+
+    /// Refuses a stranger whose password has lately been wrong at many other accounts.
+    pub async fn admit_password(
+        &self,
+        mut attempt: Attempt,
+        password: &[u8],
+    ) -> Result<Attempt, Denial> {
+        if !self.is_enforced || attempt.is_familiar {
+            return Ok(attempt);
         }
+        let keepers = &self.ledger.keepers;
+        let class =
+            keepers.debt_key(&String::from_utf8_lossy(password)) >> (u64::BITS - PASSWORD_BITS);
+        let debtor = Debtor::Origin(Key(keepers.debt_key(&format!("password {class}"))));
+        attempt.outcome = Outcome::Withdrawn;
+        let (hold, _) = until_decided(|| self.hold(debtor, true)).await?;
+        // A lone origin has its own limit, and must not be able to bar a password for all.
+        let origin = keepers
+            .guess(&format!("origin {}", attempt.origin), b"")
+            .fingerprint;
+        attempt.at_password = Some((hold, origin));
+        attempt.outcome = Outcome::Failed(None);
+        Ok(attempt)
     }
 
     /// `None` if it depends on how other attempts end.
@@ -108,13 +134,13 @@ impl Throttle {
         };
         let debtor = Debtor::Origin(key(format!("origin {origin}")));
         let is_liable = !pair.is_familiar && !is_shared;
-        let Some((at_origin, origin)) = self.hold(debtor, is_liable).await? else {
+        let Some((at_origin, of_origin)) = self.hold(debtor, is_liable).await? else {
             return Ok(None);
         };
         // Within one origin, however crowded, those with no failures of their own must go first.
         let rank = match pair.exposure {
             0 if pair.is_familiar => Rank::FIRST,
-            own => Rank(own + origin.exposure.min(ORIGIN.credit)),
+            own => Rank(own + of_origin.exposure.min(ORIGIN.credit)),
         };
         Ok(Some(Attempt {
             rank,
@@ -122,6 +148,9 @@ impl Throttle {
             last_wrong: pair.last_wrong,
             wrong: self.wrong.clone(),
             holds: Some((at_account, at_origin)),
+            at_password: None,
+            origin,
+            is_familiar: pair.is_familiar,
             outcome: Outcome::Failed(None),
         }))
     }
@@ -139,6 +168,21 @@ impl Throttle {
             (_, Reply::Wait) => Ok(None),
             (_, Reply::Refused) => Err(Denial::Throttled),
             (_, Reply::Settled { .. }) => Err(Denial::Unavailable),
+        }
+    }
+}
+
+/// Asks again while the answer depends on how other attempts end.
+async fn until_decided<T, Asking>(ask: impl Fn() -> Asking) -> Result<T, Denial>
+where
+    Asking: Future<Output = Result<Option<T>, Denial>>,
+{
+    let deadline = Instant::now() + CREDIT_TIMEOUT;
+    loop {
+        match ask().await? {
+            Some(credit) => return Ok(credit),
+            None if Instant::now() < deadline => sleep(CREDIT_POLL_INTERVAL).await,
+            None => return Err(Denial::Unavailable),
         }
     }
 }
@@ -172,10 +216,14 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         let (mut at_account, mut at_origin) = self.holds.take().expect("it is dropped once");
+        let at_password = self.at_password.take();
         // Only the account's keeper knows whether a wrong guess is a repetition.
         at_account.settle(self.outcome, move |was_charged| {
             if was_charged {
                 at_origin.settle(Outcome::Failed(None), |_| {});
+                if let Some((mut hold, origin)) = at_password {
+                    hold.settle(Outcome::Failed(Some(origin)), |_| {});
+                }
             }
         });
     }

@@ -53,6 +53,7 @@ impl Client {
                     let progress = Progress {
                         revision: response.header.revision.unsigned_abs(),
                         raft_index: status.raft_index,
+                        raft_term: response.header.raft_term,
                     };
                     Ok((values(response), Some(progress)))
                 }

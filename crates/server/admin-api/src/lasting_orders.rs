@@ -1,0 +1,81 @@
+//! An order that locks somebody out or holds mail takes effect at once. Its answer waits until neither
+//! a forcing nor a restore would undo it unseen: journal/safeguards.md.
+
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_host::{Host, SAFEGUARDS_LEVEL};
+use candor_mail::{Address, Change, CommitPoint};
+use candor_replica::NodeId;
+use candor_store::Lsn;
+use futures_util::future::select_all;
+use tokio::time::{sleep, timeout};
+
+use crate::{Admin, ApiError};
+
+/// An order is confirmed without the archive only once that is so far behind.
+pub const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
+const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
+
+impl Admin {
+    /// `committed` is absent for a repeat that found nothing left to do.
+    pub(crate) async fn make_order_last(
+        &self,
+        account: &Address,
+        change: &Change,
+        committed: Option<CommitPoint>,
+    ) -> Result<(), ApiError> {
+        let (host, database) = (self.host(), self.host().database_of(account));
+        let committed = match committed {
+            Some(committed) => committed,
+            None => host.present_commit(database).await?,
+        };
+        let Some(note) = host.note_safeguard(database, account, change, committed) else {
+            return Ok(());
+        };
+        let is_noted = host.await_saved_note(database, &note).await
+            // Until then, all logins wait after any forcing.
+            || host.level() < SAFEGUARDS_LEVEL
+            || self.events.hand_note_over(database, note.clone()).await;
+        if note.is_lifted {
+            return Ok(());
+        }
+        if !is_noted {
+            return Err(ApiError::OrderUnnoted(database));
+        }
+        if host.archive().is_some() {
+            let copies = host.copies(database).into_iter();
+            let waits = Vec::from_iter(
+                copies.map(|it| Box::pin(await_archive(host, it, database, committed))),
+            );
+            _ = timeout(ARCHIVE_WAIT, select_all(waits)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Ends once that node has archived the commit, or says that there is no use in waiting.
+async fn await_archive(host: &Host, node: NodeId, database: DatabaseId, commit: CommitPoint) {
+    let through = Lsn {
+        epoch: commit.epoch,
+        position: commit.position,
+    };
+    let archived = async {
+        while host.flush_archive(node, database, through, None).await != Some(Ok(())) {
+            sleep(ASK_ARCHIVE_EVERY).await;
+        }
+    };
+    let far_behind = async {
+        loop {
+            sleep(ASK_ARCHIVE_EVERY).await;
+            let status = host.archive_status(node).await.remove(&database);
+            if status.is_some_and(|it| Duration::from_millis(it.lag_ms) >= ARCHIVE_WAIT) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        () = archived => {}
+        () = far_behind => {}
+    }
+}

@@ -1,0 +1,162 @@
+//! The orders that a restore leaves out, found by comparing its accounts with the archive's latest.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+
+use candor_archive::{ArchiveError, History, UnixMs};
+use candor_cluster::{Safeguard, StorageSecret};
+use candor_disk::DatabaseId;
+use candor_mail::{Address, Answer, Offline, Operation, Profile, Query, Refusal, Request};
+use candor_mail::{RetentionAnswer, RetentionQuery, Unanswered};
+
+use crate::user_restore::archived::Archived;
+
+/// What the orders have made of an account.
+pub struct AccountState {
+    profile: Box<Profile>,
+    is_held: bool,
+}
+
+pub fn ask(pages: &mut Offline, account: &Address, query: Query) -> Result<Answer, Unanswered> {
+    let request = Request {
+        account: account.clone(),
+        incarnation: None,
+        operation: Operation::Query(query.clone()),
+        watch: None,
+    };
+    Ok(pages.query(&request, &query)?.answer)
+}
+
+fn unexpected() -> Unanswered {
+    Unanswered::Broken("the answer does not fit the query".into())
+}
+
+/// The next few. None means the end.
+pub fn addresses(pages: &mut Offline, after: Option<&Address>) -> Result<Vec<Address>, Unanswered> {
+    match ask(
+        pages,
+        &Address::anyone(),
+        Query::Accounts {
+            after: after.cloned(),
+        },
+    )? {
+        Answer::Accounts(addresses) => Ok(addresses),
+        _ => Err(unexpected()),
+    }
+}
+
+impl AccountState {
+    /// `None` if the address has no account.
+    pub fn read(pages: &mut Offline, address: &Address) -> Result<Option<Self>, Unanswered> {
+        let profile = match ask(pages, address, Query::Profile(None)) {
+            Ok(Answer::Profile(profile)) => profile,
+            Ok(_) | Err(Unanswered::Refused(Refusal::NoSuchAccount)) => return Ok(None),
+            Err(other) => return Err(other),
+        };
+        let hold = ask(pages, address, Query::Retention(RetentionQuery::HeldSince))?;
+        let is_held = matches!(hold, Answer::Retention(RetentionAnswer::HeldSince(Some(_))));
+        Ok(Some(Self { profile, is_held }))
+    }
+
+    pub fn orders_between(then: Option<&Self>, now: Option<&Self>) -> Vec<Safeguard> {
+        let has_begun =
+            |state: fn(&Self) -> bool| now.is_some_and(state) && !then.is_some_and(state);
+        let mut orders = Vec::new();
+        orders.extend(
+            has_begun(|it| it.profile.access.is_suspended).then_some(Safeguard::Suspension),
+        );
+        orders.extend(has_begun(|it| it.is_held).then_some(Safeguard::LegalHold));
+        let (Some(then), now) = (then.map(|it| &it.profile), now.map(|it| &it.profile)) else {
+            return orders;
+        };
+        orders.extend(match now {
+            None => Some(Safeguard::Deletion),
+            Some(it) if it.account.password_hash == then.account.password_hash => None,
+            Some(it) if it.incarnation.has_same_sessions(&then.incarnation) => None,
+            Some(_) => Some(Safeguard::NewPassword),
+        });
+        let kept = now.map_or(&[][..], |it| &it.access.app_passwords);
+        let revoked = then
+            .access
+            .app_passwords
+            .iter()
+            .filter(|it| !kept.contains(it));
+        orders.extend(revoked.map(|it| Safeguard::RevokedAppPassword(it.name.clone())));
+        orders
+    }
+}
+
+/// The archive's latest state of one database's accounts, wherever they have moved.
+pub struct Latest<'a> {
+    history: &'a History,
+    database: DatabaseId,
+    opened: BTreeMap<DatabaseId, Archived>,
+}
+
+impl<'a> Latest<'a> {
+    pub fn new(history: &'a History, database: DatabaseId) -> Self {
+        Self {
+            history,
+            database,
+            opened: BTreeMap::new(),
+        }
+    }
+
+    pub async fn addresses(&mut self) -> Result<Vec<Address>, ArchiveError> {
+        let mut all = Vec::new();
+        loop {
+            let next = self
+                .read(self.database, |it| addresses(it, all.last()))
+                .await?;
+            if next.is_empty() {
+                return Ok(all);
+            }
+            all.extend(next);
+        }
+    }
+
+    pub async fn state_of(
+        &mut self,
+        address: &Address,
+    ) -> Result<Option<AccountState>, ArchiveError> {
+        let (mut database, mut number) = (self.database, None);
+        loop {
+            let state = self.read(database, |pages| match ask(pages, address, Query::Slots)? {
+                Answer::Slots(report) => Ok(report.table.map(|it| it.find(address.slot()).1)),
+                _ => Err(unexpected()),
+            });
+            let state = state.await?;
+            match state.and_then(|it| it.handover) {
+                _ if state.is_none_or(|it| it.is_own()) => {
+                    return self
+                        .read(database, |it| AccountState::read(it, address))
+                        .await;
+                }
+                Some(it) if Some(it.number) > number => {
+                    (database, number) = (it.owner, Some(it.number))
+                }
+                _ => return Err(ArchiveError::Stalled(format!("{address} was being moved"))),
+            }
+        }
+    }
+
+    async fn read<T>(
+        &mut self,
+        database: DatabaseId,
+        job: impl Fn(&mut Offline) -> Result<T, Unanswered>,
+    ) -> Result<T, ArchiveError> {
+        let archived = match self.opened.entry(database) {
+            Entry::Occupied(it) => it.into_mut(),
+            Entry::Vacant(place) => {
+                let cluster = self.history.description();
+                let identity =
+                    StorageSecret(cluster.storage_secret).identity_in(cluster.cluster_id, database);
+                let snapshot = self.history.snapshot(database, identity, UnixMs::LATEST);
+                place.insert(Archived::new(snapshot.await?))
+            }
+        };
+        archived
+            .try_read(job)
+            .await?
+            .map_err(|it| ArchiveError::Stalled(it.to_string()))
+    }
+}

@@ -1,0 +1,119 @@
+//! Finds the orders that a forcing or a restore has undone, among those that lock somebody out or
+//! hold mail: journal/safeguards.md.
+
+mod completeness;
+mod files;
+mod noting;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_disk::DatabaseId;
+use candor_mail::{Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal};
+use tokio::sync::{Mutex, watch};
+
+use crate::Host;
+pub use files::NotesFile;
+
+/// From this level on, every node notes the orders that it takes.
+pub const SAFEGUARDS_LEVEL: u64 = 5;
+
+pub type NotesByDatabase = BTreeMap<DatabaseId, Safeguards>;
+
+pub(crate) struct Notes {
+    data_folder: PathBuf,
+    /// Those that the coordinator does not have yet.
+    unsaved: watch::Sender<NotesByDatabase>,
+    /// What [`NotesFile::Unsaved`] holds. `None` until it has been read.
+    on_disk: Mutex<Option<NotesByDatabase>>,
+    pub has_had_no_hold: Arc<AtomicBool>,
+}
+
+impl Notes {
+    pub fn new(data_folder: &Path) -> Self {
+        Self {
+            data_folder: data_folder.into(),
+            unsaved: Default::default(),
+            on_disk: Default::default(),
+            has_had_no_hold: Arc::default(),
+        }
+    }
+}
+
+pub(crate) async fn keep(host: Host) {
+    tokio::join!(
+        noting::keep_saving(&host),
+        noting::keep_on_disk(&host),
+        completeness::keep_renewing(&host),
+        completeness::forget_confirmed_restore(&host),
+    );
+}
+
+impl Host {
+    /// Until this is called, a database in doubt keeps all deleted mail.
+    pub fn set_has_had_holds(&self, has_had_holds: bool) {
+        self.0
+            .notes
+            .has_had_no_hold
+            .store(!has_had_holds, Ordering::Relaxed);
+    }
+
+    /// The orders that the log of a database in doubt lacks.
+    pub async fn undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
+        let unsaved = self.unsaved_safeguards(database);
+        let mut noted = self.saved_safeguards(database).await?;
+        noted.merge(&unsaved);
+        let point = |&(epoch, position): &_| CommitPoint { epoch, position };
+        let commits = (noted.notes.iter().map(|it| &it.commit)).chain(&noted.dropped);
+        let query = Operation::Query(Query::MissingCommits(commits.map(point).collect()));
+        let Answer::MissingCommits(missing) = self.ask_database(database, query).await? else {
+            return Err(Refusal::Unavailable);
+        };
+        (noted.notes).retain(|it| !it.is_lifted && missing.contains(&point(&it.commit)));
+        noted.dropped.retain(|it| missing.contains(&point(it)));
+        Ok(noted)
+    }
+
+    /// Refuses while the address may lack an order that locked somebody out of it. `incarnation` is
+    /// absent for a name that a rename has given to an account of another address.
+    pub async fn require_no_undone_lockout(
+        &self,
+        address: &Address,
+        incarnation: Option<Incarnation>,
+    ) -> Result<(), Refusal> {
+        if incarnation.is_some_and(|it| it.is_in_first_timeline() && it.timeline().0 == 0) {
+            // Its database has never been forced or restored.
+            return Ok(());
+        }
+        let database = self.database_of(address);
+        if !self.are_accounts_in_doubt(database).await? {
+            return Ok(());
+        }
+        let undone = self.undone_safeguards(database).await?;
+        let has_old_passwords = incarnation.is_some_and(|it| !it.is_in_first_timeline());
+        let locks_out = |it: &SafeguardNote| {
+            it.account == address.as_str()
+                && match it.safeguard {
+                    Safeguard::LegalHold => false,
+                    Safeguard::Suspension => true,
+                    _ => has_old_passwords,
+                }
+        };
+        match undone.notes.iter().any(locks_out) || has_old_passwords && !undone.dropped.is_empty()
+        {
+            true => Err(Refusal::AccountsInDoubt),
+            false => Ok(()),
+        }
+    }
+
+    pub async fn are_accounts_in_doubt(&self, database: DatabaseId) -> Result<bool, Refusal> {
+        let query = Operation::Query(Query::AccountsConfirmed);
+        match self.ask_database(database, query).await {
+            Err(Refusal::AccountsInDoubt) => Ok(true),
+            answer => answer.map(|_| false),
+        }
+    }
+}

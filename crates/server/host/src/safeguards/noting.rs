@@ -1,0 +1,155 @@
+//! Takes a note of each order to the coordinator. Until that has it, the data folder does.
+
+use std::io;
+use std::time::Duration;
+
+use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_disk::DatabaseId;
+use candor_mail::{AccessEdit, Address, Change, CommitPoint, RetentionChange};
+use tokio::time::{sleep, timeout};
+
+use super::NotesFile;
+use crate::Host;
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A note that the coordinator takes within this time never reaches the disk.
+const DISK_DELAY: Duration = Duration::from_secs(1);
+
+/// The safeguard that a change is about, and whether it lifts it.
+fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
+    Some(match change {
+        Change::SetPassword { .. } => (Safeguard::NewPassword, false),
+        Change::EditAccess(AccessEdit::RevokeAppPassword { name }) => {
+            (Safeguard::RevokedAppPassword(name.clone()), false)
+        }
+        Change::EditAccess(AccessEdit::Suspend) => (Safeguard::Suspension, false),
+        Change::EditAccess(AccessEdit::Resume) => (Safeguard::Suspension, true),
+        Change::DeleteAccount => (Safeguard::Deletion, false),
+        Change::Retention(RetentionChange::PlaceHold) => (Safeguard::LegalHold, false),
+        Change::Retention(RetentionChange::ReleaseHold) => (Safeguard::LegalHold, true),
+        _ => return None,
+    })
+}
+
+impl Host {
+    /// Returns the note at once, if the change needs one. It is saved in the background.
+    pub fn note_safeguard(
+        &self,
+        database: DatabaseId,
+        account: &Address,
+        change: &Change,
+        committed: CommitPoint,
+    ) -> Option<SafeguardNote> {
+        let (safeguard, is_lifted) = safeguard_of(change)?;
+        let note = SafeguardNote {
+            account: account.to_string(),
+            safeguard,
+            is_lifted,
+            commit: (committed.epoch, committed.position),
+        };
+        self.add_unsaved(database, vec![note.clone()]);
+        Some(note)
+    }
+
+    /// Returns whether the coordinator has the note. It does not wait for one that is away.
+    pub async fn await_saved_note(&self, database: DatabaseId, note: &SafeguardNote) -> bool {
+        let mut unsaved = self.0.notes.unsaved.subscribe();
+        let lacks = |it: &Safeguards| {
+            // Another note of the account may have taken its place.
+            !it.dropped.is_empty() || it.notes.iter().any(|it| it.account == note.account)
+        };
+        let saved = unsaved.wait_for(|all| !all.get(&database).is_some_and(lacks));
+        self.0.coordinator.is_reachable() && timeout(SAVE_TIMEOUT, saved).await.is_ok()
+    }
+
+    /// For a note that the node which took the order could not save. Returns whether this one could.
+    pub async fn take_over_note(&self, database: DatabaseId, note: SafeguardNote) -> bool {
+        self.add_unsaved(database, vec![note.clone()]);
+        let is_saved = self.await_saved_note(database, &note).await;
+        if !is_saved {
+            let host = self.clone();
+            let writing = tokio::spawn(async move { host.write_unsaved().await });
+            _ = timeout(SAVE_TIMEOUT, writing).await;
+        }
+        is_saved
+    }
+
+    pub(super) fn unsaved_safeguards(&self, database: DatabaseId) -> Safeguards {
+        self.0
+            .notes
+            .unsaved
+            .borrow()
+            .get(&database)
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    fn add_unsaved(&self, database: DatabaseId, notes: Vec<SafeguardNote>) {
+        self.merge_unsaved(
+            database,
+            &Safeguards {
+                notes,
+                ..Safeguards::default()
+            },
+        );
+    }
+
+    fn merge_unsaved(&self, database: DatabaseId, new: &Safeguards) {
+        (self.0.notes.unsaved).send_modify(|all| all.entry(database).or_default().merge(new));
+    }
+
+    /// The first time, it takes up what the node's last process left.
+    async fn write_unsaved(&self) -> io::Result<()> {
+        let notes = &self.0.notes;
+        let mut on_disk = notes.on_disk.lock().await;
+        if on_disk.is_none() {
+            let left = match NotesFile::Unsaved.read(&notes.data_folder).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(%error, "the unsaved notes of orders are damaged; other nodes have them too");
+                    Default::default()
+                }
+                read => read?,
+            };
+            left.iter().for_each(|(&id, it)| self.merge_unsaved(id, it));
+            *on_disk = Some(left);
+        }
+        let unsaved = notes.unsaved.borrow().clone();
+        if on_disk.as_ref() != Some(&unsaved) {
+            NotesFile::Unsaved
+                .write(&notes.data_folder, &unsaved)
+                .await?;
+            *on_disk = Some(unsaved);
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn keep_on_disk(host: &Host) {
+    let mut changes = host.0.notes.unsaved.subscribe();
+    loop {
+        if host.write_unsaved().await.is_ok() {
+            changes.changed().await.expect("the host has the sender");
+        }
+        sleep(DISK_DELAY).await;
+    }
+}
+
+pub(super) async fn keep_saving(host: &Host) {
+    host.0.roster.await_admission().await;
+    let (unsaved, coordinator) = (&host.0.notes.unsaved, &host.0.coordinator);
+    let mut changes = unsaved.subscribe();
+    while let Ok(all) = (changes.wait_for(|it| !it.is_empty()).await).map(|it| it.clone()) {
+        for (database, notes) in all {
+            let saving = coordinator.change_safeguards(database, |it| it.merge(&notes));
+            if saving.await.is_err() {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            unsaved.send_modify(|all| {
+                all.entry(database).or_default().remove(&notes);
+                all.retain(|_, left| *left != Safeguards::default());
+            });
+        }
+    }
+}
