@@ -1,7 +1,6 @@
 """A command destroys mail that its client was never told of only once that client has shown that it still waits."""
 
 import time
-import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -38,8 +37,6 @@ class UntoldMail(ClusterCase):
         reply = self.late.ok("SELECT INBOX\r\nnext STORE 1:* +FLAGS (\\Deleted)")
         self.assertEqual((reply.parsed("EXISTS"), self.late.line()), ([["1", "EXISTS"]], PROBE))
 
-    # Known issue: within 0.1 s of its last packet, such a command runs unasked.
-    @unittest.expectedFailure
     def test_it_is_asked_for_before_it_overwrites_a_later_flag_too(self):
         self.owner.ok("APPEND INBOX", mail.message("known"))
         for session in (self.owner, self.late):
@@ -47,3 +44,13 @@ class UntoldMail(ClusterCase):
         for number in range(50):
             self.owner.ok(f"STORE 1 FLAGS (later{number})")
             self.assertIn(PROBE, self.late.ok("STORE 1 FLAGS ()").untagged)
+
+    def test_and_before_a_run_of_stores_or_a_fetch_marks_mail_as_read_again(self):
+        for number in range(2):
+            self.owner.ok("APPEND INBOX (\\Seen)", mail.message(number))
+        for session in (self.owner, self.late):
+            session.ok("SELECT INBOX")
+        for command in [*["FETCH 2 BODY[]"] * 20, "STORE 2 +FLAGS (\\Seen)\r\nnext STORE 1 +FLAGS (\\Seen)"]:
+            self.owner.ok("STORE 2 -FLAGS (\\Seen)")
+            self.assertIn(PROBE, self.late.ok(command).untagged)
+            self.assertEqual(self.owner.status("INBOX", "UNSEEN")["UNSEEN"], 0)

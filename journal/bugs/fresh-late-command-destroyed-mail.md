@@ -12,7 +12,7 @@ If more would go, nothing does. The plain change follows, and the client must ac
 A first try sent DELETE as a change for empty folders alone, to spare those the line. That made two changes of the usual DELETE, for little gain.
 
 A proxy that keeps its own connection open acknowledges the line. The node then sees the very bytes of a live client, so it could stop that DELETE only by refusing the live one too.
-A late STORE of other flags, or of known messages, can still overwrite a flag within 0.1 s. To ask before each racing STORE would hold the mailbox for a round trip to the client each time.
+[Other STOREs](late-store-overwrote-a-later-flag.md) got the same check later.
 
 The first fix took the session's MODSEQ after `UID EXPUNGE 1:*` had read the news, as its tester found. It also counted the news of an earlier pipelined command as known. Neither counts now. A MOVE of untold mail is asked for too.
 A client that takes over 0.7 s to acknowledge is asked only once, and then by the rule of 0.1 s. Otherwise it would outlast each hold of a busy mailbox.

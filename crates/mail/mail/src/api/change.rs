@@ -185,6 +185,13 @@ pub enum Change {
         name: Option<Address>,
         namespace: Namespace,
     },
+    /// Like `Store`, or with several changes like `StoreEach`. But if it may change a message that has come
+    /// or changed after `known`, it changes none and answers `Done`. From level 5 on.
+    StoreKnown {
+        folder: FolderId,
+        changes: Vec<FlagChange>,
+        known: ModSeq,
+    },
 }
 
 /// From this level on, a command's check and its change are one [`Change`].
@@ -225,6 +232,7 @@ impl Change {
             | Self::Unsubscribe { .. }
             | Self::Store { .. }
             | Self::StoreEach { .. }
+            | Self::StoreKnown { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
             | Self::KeepUidls { .. }

@@ -214,6 +214,21 @@ pub(super) fn apply(
             let mailbox = open(pages)?;
             return store_each::apply(pages, mailbox, *folder, changes, stride).map(Some);
         }
+        Change::StoreKnown {
+            folder,
+            changes,
+            known,
+        } => {
+            let mailbox = open(pages)?;
+            if store_each::changes_only_known(pages, &mailbox, *folder, changes, *known)? {
+                let [only] = &changes[..] else {
+                    return store_each::apply(pages, mailbox, *folder, changes, stride).map(Some);
+                };
+                let edit = Edit::new(only.edit, &only.flags)?;
+                let plan = Plan::store(pages, &mailbox, *folder, &only.uids, edit, None)?;
+                return begin(pages, mailbox, Task::Messages(plan));
+            }
+        }
         Change::Copy {
             folder,
             uids,

@@ -7,9 +7,39 @@ use crate::account::mailbox::Mailbox;
 use crate::job::meter::Meter;
 use crate::job::{Result, Stop, Stride};
 use crate::schema::{Advance, Edit, Plan};
-use crate::{Answer, FlagChange, FolderId, MAX_FLAG_CHANGES, UidSet};
+use crate::{Answer, FlagChange, FolderId, MAX_FLAG_CHANGES, ModSeq, UidSet};
 
 const TOO_MUCH: &str = "too many changes of flags for one transaction";
+
+/// False if they would change a message that has come or changed after `known`, or if there are too many to tell.
+pub(super) fn changes_only_known(
+    pages: &mut dyn WritePages,
+    mailbox: &Mailbox,
+    folder: FolderId,
+    changes: &[FlagChange],
+    known: ModSeq,
+) -> Result<bool> {
+    let folder = Mailbox {
+        skips: 0,
+        ..*mailbox
+    }
+    .folder(pages, folder)?;
+    if folder.highest_modseq <= known {
+        return Ok(true);
+    }
+    for change in changes.iter().take(MAX_FLAG_CHANGES) {
+        let edit = Edit::new(change.edit, &change.flags)?;
+        let (found, unread) =
+            mailbox.matching(pages, &folder, &change.uids, &|flags, modseq| {
+                // Trying many keywords on each message would take too long.
+                modseq > known && (edit.work() > 0 || edit.apply(flags).is_some())
+            })?;
+        if !found.is_empty() || unread.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
 
 /// A refusal undoes the whole transaction.
 pub(super) fn apply(

@@ -1,14 +1,18 @@
 //! The client's end: whole commands in, responses out, and the limits on both.
 
+mod callers;
+
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::Refusal;
+use candor_mail::{ModSeq, Refusal, Uid};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
+
+pub use callers::Fetcher;
 
 use super::Settings;
 use super::compression_limit::CompressionPermit;
@@ -21,7 +25,7 @@ use super::pipeline::Pipeline;
 use super::syntax::{self, Command, Literal};
 use crate::alarm::within;
 use crate::service::{PROBE_AFTER_SILENCE, PROBE_AFTER_WAIT, PROBE_TIMEOUT};
-use crate::{Caller, Tls, Transport};
+use crate::{Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
 const FULL_BYTES_WHEN_TIGHT: usize = 16 * 1024;
@@ -77,6 +81,8 @@ pub struct Connection<T> {
     pub reaches_untold_mail: bool,
     /// The present command was sent before some news that has been told since.
     pub is_ahead_of_news: bool,
+    /// The selected folder's UIDNEXT and MODSEQ, as the client knew them when the command began.
+    pub known_before_command: (Uid, ModSeq),
     is_broken: bool,
     /// How long the present command has waited for its client to send or to read.
     pub client_time: Duration,
@@ -103,6 +109,7 @@ impl<T: Transport> Connection<T> {
             has_been_probed: false,
             reaches_untold_mail: false,
             is_ahead_of_news: false,
+            known_before_command: (Uid(0), ModSeq(0)),
             is_broken: false,
             client_time: Duration::ZERO,
             selected_name: Box::default(),
@@ -383,59 +390,13 @@ impl<T: Transport> Connection<T> {
         Ok(())
     }
 
+    pub fn can_be_left_unseen(&self) -> bool {
+        self.stream.can_be_left_unseen()
+    }
+
     pub async fn close(&mut self) {
         // The session is over whether or not the client hears of it.
         let _ = within(self.settings.transfer_timeout, self.stream.shutdown()).await;
-    }
-}
-
-/// The client of a FETCH. It may be slow to read for long, so it is probed only if it is silent or has hung up.
-pub struct Fetcher<'a, T>(pub &'a mut Connection<T>);
-
-impl<T: Transport> Fetcher<'_, T> {
-    /// Or the probe would land inside a message, or wait behind it. Returns whether one is due.
-    pub async fn make_way_for_probe(&mut self) -> bool {
-        let connection = &mut *self.0;
-        let stream = &connection.stream;
-        let is_due = stream.has_hung_up() || stream.silence() >= PROBE_AFTER_SILENCE;
-        if is_due {
-            connection.is_broken |=
-                connection.send().await.is_err() || connection.drain().await.is_err();
-        }
-        is_due
-    }
-}
-
-impl<T: Transport> Caller for Fetcher<'_, T> {
-    async fn still_waits(&mut self, awake: Duration) -> bool {
-        !self.make_way_for_probe().await || (!self.0.is_broken && self.0.still_waits(awake).await)
-    }
-}
-
-/// A script may send all its commands, close its sending half, and read on. On the wire that is the
-/// same as leaving, until the server writes something.
-impl<T: Transport> Caller for Connection<T> {
-    async fn still_waits(&mut self, awake: Duration) -> bool {
-        let silence = self.stream.silence();
-        let waited = self.command_began.elapsed().max(silence);
-        let is_in_doubt = self.stream.has_hung_up() || waited >= PROBE_AFTER_WAIT.min(awake);
-        let needs_proof = self.reaches_untold_mail && self.stream.can_be_left_unseen();
-        if !is_in_doubt && !needs_proof && silence < PROBE_AFTER_SILENCE {
-            return true;
-        }
-        let asked = Instant::now();
-        let probe = Box::pin(within(PROBE_TIMEOUT, self.probe(is_in_doubt)));
-        if probe.await.is_ok() {
-            // Or each further command of a long pipeline would need a probe.
-            (self.input.heard_at, self.is_ahead_of_news) = (asked, false);
-            // Or a slow line would be probed at each sending. Its silence still counts.
-            self.command_began = Instant::now();
-            self.reaches_untold_mail &= asked.elapsed() < SLOW_PROBE_TIME;
-            return true;
-        }
-        // Half of the line may have gone, so nothing can follow it.
-        self.is_broken = true;
-        false
     }
 }
 

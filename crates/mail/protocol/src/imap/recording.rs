@@ -54,7 +54,7 @@ impl Recorded {
             Change::Store {
                 uids, edit, flags, ..
             } if marks(*edit, flags) => Self::MarkDeleted(uids.clone()),
-            Change::StoreEach { changes, .. } => {
+            Change::StoreEach { changes, .. } | Change::StoreKnown { changes, .. } => {
                 let marked = changes.iter().filter(|it| marks(it.edit, &it.flags));
                 Self::MarkDeleted(marked.map(|it| it.uids.clone()).reduce(|a, b| a | b)?)
             }
@@ -76,7 +76,7 @@ impl Recorded {
                 return None;
             }
             (_, Some(Answer::Stored { modseq: None, .. })) => return None,
-            (Self::ExpungeKnown, Some(Answer::Done)) => return None,
+            (Self::ExpungeKnown | Self::MarkDeleted(_), Some(Answer::Done)) => return None,
             (Self::Copy { uids, to, is_move }, _) => {
                 let (uids, to_uids) = match answer {
                     Some(Answer::Copied { source, first, .. }) => {

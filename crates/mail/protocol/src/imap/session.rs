@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use candor_events::timings;
-use candor_mail::{FlagEdit, Flags, MAX_BATCH_BYTES};
+use candor_mail::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
 use super::commands::{
@@ -189,7 +189,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             Ok(Command::Store(_) | Command::Expunge(_) | Command::Move(..))
         );
         self.connection.reaches_untold_mail =
-            self.connection.is_ahead_of_news && command.as_ref().is_ok_and(deletes_mail);
+            self.connection.is_ahead_of_news && command.as_ref().is_ok_and(overwrites_mail);
+        if let Some(before) = before {
+            self.connection.known_before_command = (before.uid_next, before.known.0);
+        }
         let answers_left = self.connection.pipeline.answers_left();
         let outcome = match command {
             Ok(command) => match self.admit(&command).await {
@@ -413,14 +416,11 @@ fn changes_mail(command: &Command, has_selected: bool) -> Option<bool> {
     }
 }
 
-fn deletes_mail(command: &Command) -> bool {
-    match command {
-        Command::Store(it) => it.edit != FlagEdit::Remove && it.flags.has(Flags::DELETED),
-        _ => matches!(
-            command,
-            Command::Expunge(_) | Command::Close | Command::Move(..)
-        ),
-    }
+fn overwrites_mail(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Store(_) | Command::Expunge(_) | Command::Close | Command::Move(..)
+    )
 }
 
 /// Whether EXPUNGE responses may be sent. Around some commands, the client could not tell which

@@ -324,6 +324,7 @@ pub(super) fn is_about_messages(change: &Change) -> bool {
         change,
         Change::Store { .. }
             | Change::StoreEach { .. }
+            | Change::StoreKnown { .. }
             | Change::Expunge { .. }
             | Change::ExpungeKnown { .. }
             | Change::Remove { .. }

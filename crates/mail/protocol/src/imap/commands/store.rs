@@ -1,6 +1,6 @@
 //! STORE, with CONDSTORE's UNCHANGEDSINCE.
 
-use candor_mail::{Answer, Change, FlagEdit, Flags, Uid, UidSet};
+use candor_mail::{Answer, Change, FlagChange, FlagEdit, Flags, Uid, UidSet};
 
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
@@ -37,14 +37,34 @@ pub async fn store(
             selection.connection.reaches_untold_mail |= uids.max() > Some(last_told)
                 && command.edit != FlagEdit::Remove
                 && command.flags.has(Flags::DELETED);
-            let change = Change::Store {
-                folder: selection.view.folder(),
-                uids: uids.clone(),
-                edit: command.edit,
-                flags: command.flags,
-                unchanged_since: command.unchanged_since,
-            };
-            match selection.change(change).await? {
+            let (folder, edit) = (selection.view.folder(), command.edit);
+            let mut answer = Answer::Done;
+            // The command may be late, and its client gone. So it overwrites a change that the client
+            // was not told of only once that has shown that it still waits.
+            if !is_conditional && selection.checks_stores() {
+                let (uids, flags) = (uids.clone(), command.flags.clone());
+                let changes = vec![FlagChange { uids, edit, flags }];
+                answer = selection
+                    .change(Change::StoreKnown {
+                        folder,
+                        changes,
+                        known,
+                    })
+                    .await?;
+                selection.connection.reaches_untold_mail = answer == Answer::Done;
+                has_read_news_first |= answer == Answer::Done;
+            }
+            if answer == Answer::Done {
+                let change = Change::Store {
+                    folder,
+                    uids: uids.clone(),
+                    edit,
+                    flags: command.flags,
+                    unchanged_since: command.unchanged_since,
+                };
+                answer = selection.change(change).await?;
+            }
+            match answer {
                 Answer::Stored { modseq, conflicts } => (uids, modseq, conflicts, None),
                 other => return Err(Failure::unexpected(other)),
             }

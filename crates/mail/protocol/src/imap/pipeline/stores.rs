@@ -68,7 +68,14 @@ async fn change_run(
     }
     let sets = Vec::from_iter(changes.iter().map(|it| it.uids.clone()));
     let (folder, known) = (selection.view.folder(), selection.view.watch().known.0);
-    let change = Change::StoreEach { folder, changes };
+    let change = match selection.checks_stores() {
+        true => Change::StoreKnown {
+            folder,
+            changes,
+            known,
+        },
+        false => Change::StoreEach { folder, changes },
+    };
     let sending = (selection.user).send_change(change, Some(selection.view), selection.connection);
     let reply = match sending.await {
         Ok(reply) => reply,
@@ -77,6 +84,12 @@ async fn change_run(
             return Ok(pipeline.give_up_changes(sets.len(), refusal)?);
         }
     };
+    if reply.answer == Answer::Done {
+        // The first command goes alone, and asks for the client, which may have left before this news.
+        (selection.view).absorb_or_miss(reply.news, &mut selection.connection.out);
+        selection.connection.reaches_untold_mail = true;
+        return Ok(());
+    }
     if reply.news.is_none() {
         (selection.view).absorb_or_miss(None, &mut selection.connection.out);
     }

@@ -14,6 +14,10 @@ pub async fn mark_seen(
     messages: &mut [Message],
 ) -> Result<UidSet, Failure> {
     let unseen = messages.iter().filter(|it| !it.flags.has(Flags::SEEN));
+    // Someone may have marked one as unread after this command's client had left.
+    let (uid_next, known) = selection.connection.known_before_command;
+    selection.connection.reaches_untold_mail =
+        (unseen.clone()).any(|it| it.uid < uid_next && it.modseq > known);
     let uids: UidSet = unseen.map(|message| message.uid.0).collect();
     if !uids.is_empty() {
         let change = Change::Store {
