@@ -142,4 +142,8 @@ pub enum Query {
     FoldersWithSalts { names: Vec<String> },
     /// `OpenedWithSalt`. Otherwise like `Open`, or like `Select` if it claims. From level 5 on.
     OpenWithSalt { name: String, claims_recent: bool },
+    /// `Done`, or the refusal `NoSuchFolder`. It does not wait for a long change that holds the folder. From level 5 on.
+    HasFolder { name: String },
 }
+
+pub const HAS_FOLDER_LEVEL: u64 = 5;

@@ -12,7 +12,7 @@ use crate::job::{Result, Stop};
 use crate::schema::{
     Action, Advance, Charge, FolderState, HeldFolder, Holding, Listing, Plan, Task,
 };
-use crate::schema::{keys, records};
+use crate::schema::{Intent, keys, records};
 use crate::{Address, Change, FolderId, Refusal, Uid, canonical_name};
 
 /// So much can be spooled and copied out again in one transaction.
@@ -34,10 +34,21 @@ impl Change {
             )
     }
 
+    /// `None` unless a delivery makes such a change.
+    fn folders_of_delivery(&self) -> Option<Vec<&str>> {
+        match self {
+            Self::Append { folder, .. } => Some(vec![folder]),
+            Self::File { filings, .. } => Some(filings.iter().map(|it| &*it.folder).collect()),
+            Self::NoteSending { .. } | Self::NoteSeen { .. } => Some(Vec::new()),
+            _ => None,
+        }
+    }
+
     fn source_folder(&self) -> Option<FolderId> {
         match self {
             Self::Store { folder, .. }
             | Self::StoreEach { folder, .. }
+            | Self::StoreKnown { folder, .. }
             | Self::Copy { folder, .. }
             | Self::CopyEach { folder, .. }
             | Self::CopyAll { folder, .. }
@@ -65,6 +76,25 @@ impl<'a> Mailbox<'a> {
         mailbox.holding.map(|_| mailbox).ok_or(Stop::Unfinished)
     }
 
+    /// Like [`Mailbox::open_beside`], and also beside a RENAME that concerns none of these folders.
+    pub fn open_for_delivery(
+        pages: &mut dyn ReadPages,
+        address: &'a Address,
+        listing: Option<&Listing>,
+        folders: &[&str],
+    ) -> Result<Self> {
+        match Self::open_beside(pages, address, listing) {
+            Err(Stop::Unfinished) => {}
+            opened => return opened,
+        }
+        let mailbox = Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
+        let Intent { task, .. } = records::require(pages, mailbox.tree()?, keys::INTENT)?;
+        match task {
+            Task::Rename(it) if !folders.iter().any(|name| it.concerns(name)) => Ok(mailbox),
+            _ => Err(Stop::Unfinished),
+        }
+    }
+
     pub fn open_for(
         pages: &mut dyn ReadPages,
         address: &'a Address,
@@ -73,6 +103,9 @@ impl<'a> Mailbox<'a> {
     ) -> Result<Self> {
         if !change.may_pass_long_change() {
             return Self::open_with(pages, address, listing);
+        }
+        if let Some(folders) = change.folders_of_delivery() {
+            return Self::open_for_delivery(pages, address, listing, &folders);
         }
         let mailbox = Self::open_beside(pages, address, listing)?;
         (change.source_folder()).map_or(Ok(()), |id| mailbox.require_unheld(id))?;

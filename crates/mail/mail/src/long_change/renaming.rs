@@ -65,6 +65,15 @@ impl Mailbox<'_> {
 }
 
 impl Renaming {
+    /// Whether it may take that name away or give it out.
+    pub fn concerns(&self, name: &str) -> bool {
+        let name = canonical_name(name);
+        let mut rests = [&self.from, &self.to]
+            .into_iter()
+            .filter_map(|it| name.strip_prefix(it));
+        rests.any(|it| it.is_empty() || it.starts_with(SEPARATOR))
+    }
+
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
         let (tree, family) = (mailbox.tree()?, NameList::Folders.family(&self.from));
         let (mut past, mut progress) = (Past::read(pages, tree)?, Progress::Done);

@@ -72,7 +72,8 @@ pub(crate) fn query(
         },
         &Query::StandIns { timeline } => Answer::StandIns(open(pages)?.stand_ins(pages, timeline)?),
         &Query::Seen { id, unix_seconds } => {
-            Answer::Seen(open(pages)?.has_seen(pages, id, unix_seconds)?)
+            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref(), &[])?;
+            Answer::Seen(mailbox.has_seen(pages, id, unix_seconds)?)
         }
         &Query::Uidls { part } => Answer::Uidls(open(pages)?.uidls(pages, part)?),
         Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
@@ -122,6 +123,11 @@ pub(crate) fn query(
         },
         Query::Subscribed => open(pages)?.list_subscribed(pages)?,
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
+        Query::HasFolder { name } => {
+            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref(), &[name])?;
+            let named = mailbox.named(pages, &crate::canonical_name(name))?;
+            named.map(|_| Answer::Done).ok_or(Refusal::NoSuchFolder)?
+        }
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } | Query::Select { name } => {
             Answer::Opened(open(pages)?.open_folder(pages, name, skips)?)

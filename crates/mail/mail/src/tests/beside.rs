@@ -176,6 +176,51 @@ fn a_half_changed_usage_neither_bounces_mail_nor_lets_it_exceed_the_quota() {
     lone.must(ANN, append(message(80_000)));
 }
 
+#[test]
+fn mail_passes_a_long_rename_unless_it_is_for_one_of_those_names() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, Change::SetQuota { bytes: Some(1000) });
+    for name in (0..2000)
+        .map(|it| format!("Old/{it}"))
+        .chain(["Older".into()])
+    {
+        lone.must(ANN, create_folder(&name));
+    }
+    begin(&mut lone, rename("Old", "New"));
+    assert!(beside(&mut lone, Operation::Query(Query::Recipient)).is_some());
+    for (name, uid) in [
+        (INBOX, Some(1)),
+        ("Older", Some(1)),
+        ("Old/999", None),
+        ("New", None),
+        ("New/999", None),
+    ] {
+        assert_eq!(deliver(&mut lone, name, 5), uid, "{name}");
+    }
+    assert_eq!(beside(&mut lone, Operation::Query(ALL_NAMES)), None);
+    let renamed = lone
+        .folder_names()
+        .into_iter()
+        .filter(|it| it.starts_with("New/"));
+    assert_eq!(
+        (renamed.count(), lone.open(ANN, INBOX).uids),
+        (2000, set(1..=1))
+    );
+}
+
+#[test]
+fn a_delivery_finds_a_folder_that_a_long_change_holds() {
+    let (mut lone, inbox) = with_mail();
+    begin(&mut lone, copy(inbox, set(EVERY), "Copies", false));
+    let query = Query::HasFolder {
+        name: "Copies".into(),
+    };
+    assert_eq!(
+        beside(&mut lone, Operation::Query(query)),
+        Some(Answer::Done)
+    );
+}
+
 fn append_two_beside_a_copy(bytes: usize, folder: &str) -> Option<Answer> {
     let (mut lone, inbox) = with_mail();
     let batch = lone.spool(ANN, folder, &[bytes, bytes].map(message));
