@@ -4,6 +4,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::*;
+use crate::Caller;
 
 /// Its client has closed its sending half, and has taken all that was written only at that time.
 struct SlowLine(Instant);
