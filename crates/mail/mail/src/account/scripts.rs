@@ -26,9 +26,9 @@ pub(crate) fn recipient(
     let (mut quota, mut script) = (None, None);
     // Beside a long change the usage is not known, and the delivery itself finds out about room.
     if listing.account.quota_bytes.is_some()
-        && Mailbox::open_for_delivery(pages, address, Some(&listing), &[])?
-            .holding
-            .is_none()
+        && !Mailbox::open_for_delivery(pages, address, Some(&listing), &[])?
+            .header
+            .has_long_change
     {
         quota = accounts::quota(pages, address)?;
     }
