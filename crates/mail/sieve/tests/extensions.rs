@@ -182,6 +182,18 @@ fn only_an_id_that_tells_messages_apart_is_tracked() {
 }
 
 #[test]
+fn an_id_that_a_variable_has_cut_is_not_tracked() {
+    let script = r#"if header :matches "subject" "*" { set "id" "${1}"; }
+        if duplicate :uniqueid "${id}" { discard; }"#;
+    let tracked = |bytes| {
+        run(&[script], &format!("Subject: {}", "x".repeat(bytes)))
+            .unwrap()
+            .tracked
+    };
+    assert_eq!([tracked(1000).len(), tracked(5000).len()], [1, 0]);
+}
+
+#[test]
 fn a_response_is_repeated_after_its_seconds_but_not_within_a_minute() {
     for (period, seconds) in [
         (":seconds 1800", 1800),

@@ -12,7 +12,8 @@ use crate::{Error, Fuel, Problem, ScriptName, date};
 
 const MAX_INCLUDE_DEPTH: usize = 9;
 const MAX_TRACKED: usize = 8;
-const MAX_TRACKED_BYTES: usize = 8 << 10;
+/// Less than a variable holds, since the values of different messages are equal once they are cut.
+const MAX_TRACKED_BYTES: usize = 4000;
 const USUAL_TRACKED_SECONDS: u64 = DAY_SECONDS / 2;
 const MAX_TRACKED_SECONDS: u64 = 7 * DAY_SECONDS;
 

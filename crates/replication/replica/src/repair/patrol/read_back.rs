@@ -79,8 +79,11 @@ pub(super) struct RepairReadBack {
     pub pass: PageSetReader,
     /// The pages for the next pass.
     waiting: RoaringBitmap,
-    /// The time and the log's position when those were chosen, or when none were left to choose.
+    /// The time and the log's position when the last of those was repaired, or later.
     since: (Duration, Position),
+    /// The same for the pages that have been repaired since those were chosen.
+    last_repair: Option<(Duration, Position)>,
+    was_repairing: bool,
 }
 
 impl RepairReadBack {
@@ -100,8 +103,12 @@ impl RepairReadBack {
         let (store, now) = (&cx.store, (cx.now, cx.store.applied().position));
         let is_due = cx.since(self.since.0) >= REPAIR_READ_BACK_DELAY
             || now.1 - self.since.1 >= store.config().log_bytes / 2;
+        let is_repairing = !store.pending().is_empty();
+        if std::mem::replace(&mut self.was_repairing, is_repairing) || is_repairing {
+            self.last_repair = Some(now);
+        }
         if store.unconfirmed().is_empty() {
-            (self.waiting, self.since) = (RoaringBitmap::new(), now);
+            (self.waiting, self.since, self.last_repair) = (RoaringBitmap::new(), now, None);
         } else if self.pass.is_done()
             && !is_left_to_move
             && (is_due || (self.waiting.is_empty() && store.pending().is_empty()))
@@ -109,7 +116,8 @@ impl RepairReadBack {
             let repaired = store.unconfirmed() - store.pending();
             let due = std::mem::take(&mut self.waiting) & &repaired;
             self.pass.add(&due);
-            (self.waiting, self.since) = (repaired - due, now);
+            self.waiting = repaired - due;
+            self.since = self.last_repair.take().unwrap_or(now);
         }
         let pace = match seed.has_unconfirmed() {
             true => Pace::Seed,
