@@ -143,23 +143,3 @@ fn a_damaged_map_or_root_is_written_afresh() {
         });
     }
 }
-
-#[test]
-fn a_repair_just_after_another_is_read_back_as_soon_after_it_was_made() {
-    scenario(|cluster, [active, ..]| {
-        cluster.set_repair(unscrubbed());
-        stop_clients(cluster);
-        let pages = [(); 2].map(|()| new_body_page(cluster, COLD));
-        for page in pages {
-            cluster.save(&candor_sim::cluster::NODES);
-            rot_page(cluster, active, page);
-            cluster.drop_page_cache(active);
-            cluster.read_inbox(active, COLD).unwrap();
-            cluster.run_for(SECOND);
-        }
-        cluster.run_for(6 * SECOND);
-        assert_eq!(cluster.status(active).unwrap().pages_unconfirmed, 2);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.status(active).unwrap().pages_unconfirmed, 0);
-    });
-}

@@ -77,6 +77,11 @@ impl BatchReadBack {
 #[derive(Default)]
 pub(super) struct RepairReadBack {
     pub pass: PageSetReader,
+    schedule: Schedule,
+}
+
+#[derive(Default)]
+struct Schedule {
     /// The pages for the next pass.
     waiting: RoaringBitmap,
     /// The time and the log's position when the last of those was repaired, or later.
@@ -101,28 +106,67 @@ impl RepairReadBack {
         let is_left_to_move =
             cx.is_verifying() || (seed.is_streaming() && cx.is_being_brought_in());
         let (store, now) = (&cx.store, (cx.now, cx.store.applied().position));
-        let is_due = cx.since(self.since.0) >= REPAIR_READ_BACK_DELAY
-            || now.1 - self.since.1 >= store.config().log_bytes / 2;
-        let is_repairing = !store.pending().is_empty();
-        if std::mem::replace(&mut self.was_repairing, is_repairing) || is_repairing {
-            self.last_repair = Some(now);
-        }
-        if store.unconfirmed().is_empty() {
-            (self.waiting, self.since, self.last_repair) = (RoaringBitmap::new(), now, None);
-        } else if self.pass.is_done()
+        let (unconfirmed, pending) = (store.unconfirmed(), store.pending());
+        self.schedule.note(now, unconfirmed, pending);
+        let since = self.schedule.since;
+        let is_due = cx.since(since.0) >= REPAIR_READ_BACK_DELAY
+            || now.1 - since.1 >= store.config().log_bytes / 2;
+        if !unconfirmed.is_empty()
+            && self.pass.is_done()
             && !is_left_to_move
-            && (is_due || (self.waiting.is_empty() && store.pending().is_empty()))
+            && (is_due || (self.schedule.waiting.is_empty() && pending.is_empty()))
         {
-            let repaired = store.unconfirmed() - store.pending();
-            let due = std::mem::take(&mut self.waiting) & &repaired;
-            self.pass.add(&due);
-            self.waiting = repaired - due;
-            self.since = self.last_repair.take().unwrap_or(now);
+            self.pass
+                .add(&self.schedule.take_due(now, unconfirmed - pending));
         }
         let pace = match seed.has_unconfirmed() {
             true => Pace::Seed,
             false => Pace::Background,
         };
         self.pass.advance(cx, pace);
+    }
+}
+
+impl Schedule {
+    fn note(
+        &mut self,
+        now: (Duration, Position),
+        unconfirmed: &RoaringBitmap,
+        pending: &RoaringBitmap,
+    ) {
+        let is_repairing = !pending.is_empty();
+        if std::mem::replace(&mut self.was_repairing, is_repairing) || is_repairing {
+            self.last_repair = Some(now);
+        }
+        if unconfirmed.is_empty() {
+            (self.waiting, self.since, self.last_repair) = (RoaringBitmap::new(), now, None);
+        }
+    }
+
+    /// The other repaired pages wait for the next pass.
+    fn take_due(&mut self, now: (Duration, Position), repaired: RoaringBitmap) -> RoaringBitmap {
+        let due = std::mem::take(&mut self.waiting) & &repaired;
+        self.waiting = repaired - &due;
+        self.since = self.last_repair.take().unwrap_or(now);
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repair_just_after_another_is_read_back_as_soon_after_it_was_made() {
+        let at = |seconds| (Duration::from_secs(seconds), Position::START);
+        let (mut schedule, none) = (Schedule::default(), RoaringBitmap::new());
+        assert_eq!(schedule.take_due(at(0), [1].into()), none);
+        schedule.note(at(1), &[1, 2].into(), &[2].into());
+        (2..=10).for_each(|second| schedule.note(at(second), &[1, 2].into(), &none));
+        assert_eq!(schedule.take_due(at(10), [1, 2].into()), [1].into());
+        assert_eq!(schedule.since, at(2));
+        // The first page is still unconfirmed, and is not read again at once.
+        assert_eq!(schedule.take_due(at(12), [1, 2].into()), [2].into());
+        assert_eq!(schedule.since, at(12));
     }
 }
