@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.archive import ArchiveCase, moment
 from harness.case import FaultCase
@@ -41,7 +42,9 @@ class Growing(Fleet, ArchiveCase):
 
     def homes(self, cluster=None):
         cluster = cluster or self.cluster
-        return dict(zip(self.users(), in_parallel(cluster.database_of, self.users()), strict=True))
+        # The admin port holds 256 connections, and closes the oldest beyond that.
+        with ThreadPoolExecutor(64) as pool:
+            return dict(zip(self.users(), pool.map(cluster.database_of, self.users()), strict=True))
 
     def assert_each_account_once(self, cluster, more=()):
         listed = cluster.command("user list")
