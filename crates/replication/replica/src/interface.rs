@@ -51,7 +51,8 @@ pub enum Input {
     Switchover {
         to: NodeId,
     },
-    /// The node is about to stop, so an active hands over. The preferred copy stays the same.
+    /// The node is about to stop, or lacks the coordinator, so an active hands over.
+    /// The preferred copy stays the same.
     StepDown,
     Stop(crate::Stopping),
     /// Records the preferred copy, which takes over in its own time. Only the active acts on it.

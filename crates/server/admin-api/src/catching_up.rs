@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_cluster::Membership;
 use candor_disk::DatabaseId;
 use candor_planner::COPIES;
 use candor_replica::NodeId;
@@ -41,13 +40,8 @@ impl Admin {
             }
             survey.most_databases = most;
         }
-        if let Some(node) = informed
-            && let Some(added_databases) = self.events.databases_of(node, ANSWER_TIMEOUT).await
-        {
-            self.learn_databases(&Membership {
-                added_databases,
-                ..Membership::default()
-            });
+        if let Some(node) = informed {
+            self.events.learn_databases_from(node, ANSWER_TIMEOUT).await;
         }
         let mut missed = BTreeMap::<_, Vec<_>>::new();
         for id in self.host().layout().database_ids() {
@@ -66,7 +60,7 @@ impl Admin {
         if self.coordinator.is_reachable()
             && let Ok(orders) = self.coordinator.orders().await
         {
-            self.learn_databases(&orders.members);
+            self.events.learn_databases(&orders.members);
         } else if self.may_lack_databases(&self.survey(Duration::MAX).await) {
             return Err(MayLackDatabases(self.host().me()).into());
         }
@@ -101,10 +95,5 @@ impl Admin {
     fn holder_of_unknown_database(&self, survey: &Survey) -> Option<NodeId> {
         let (highest, holder) = survey.highest_database()?;
         (highest.0 >= self.host().layout().database_count()).then_some(holder)
-    }
-
-    fn learn_databases(&self, members: &Membership) {
-        self.host().layout().added.learn(&members.added_databases);
-        self.overseer.learn(members);
     }
 }

@@ -220,6 +220,7 @@ impl Host {
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(health::watch(host.clone()));
+        tokio::spawn(crate::stepping_down::yield_while_cut_off(host.clone()));
         tokio::spawn(clock::read_other_clocks(host.clone()));
         tokio::spawn(volume::keep_relocating(
             host.clone(),

@@ -80,7 +80,10 @@ impl Active {
 
     pub fn step_down(&mut self, cx: &mut Context) {
         if let Some(node) = self.next_successor(cx, |ack| ack.disk_works) {
-            cx.notice(Notice::HandingOverToStop(node));
+            cx.notice(match cx.stopping {
+                Some(_) => Notice::HandingOverToStop(node),
+                None => Notice::HandingOver(node),
+            });
             self.hand_over(cx, node, false);
         }
     }

@@ -5,6 +5,11 @@ use crate::roles::Role;
 use crate::{CopyStatus, RoleName};
 
 impl Replica {
+    /// Whether it serves, and has a change of its record that the coordinator has not answered.
+    pub fn awaits_swap(&self) -> bool {
+        self.serving().is_some() && self.cx.coordinator.proposal().is_some()
+    }
+
     pub fn status(&self) -> CopyStatus {
         let (cx, store) = (&self.cx, &self.cx.store);
         let mut status = CopyStatus {

@@ -113,6 +113,7 @@ impl Route {
 impl Admin {
     pub fn into_router(self) -> Router {
         let (admin, mut router) = (Arc::new(self), Router::new());
+        tokio::spawn(admin.events.clone().keep_learning_databases());
         for Route { about, handler } in table::all() {
             let (path, guard) = (
                 about.path,
