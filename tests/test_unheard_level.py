@@ -41,6 +41,22 @@ class UnheardLevel(AccountSteps, Steps, ClusterCase):
         code, _ = node.http("POST", "/v1/users", f"Bearer {node.token}", {"address": NAME, "password": PASSWORD})
         self.assertEqual(code, 409)
 
+    def test_a_node_that_can_ask_nobody_puts_orders_off_and_does_not_call_them_wrong(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        node = self.cluster.nodes[-1]
+        self.filter_etcd(node, lambda _: True)
+        for each in self.cluster.nodes:
+            each.kill()
+        node.replace_disk()
+        node.start()
+        orders = [
+            ("PUT", f"/v1/users/{FIRST}/hold", None),
+            ("POST", f"/v1/users/{FIRST}/rename", {"to": NAME}),
+        ]
+        for method, path, body in orders:
+            code, text = node.http(method, path, f"Bearer {node.token}", body)
+            self.assertEqual(code, 503, text)
+
     def test_a_node_without_etcd_has_the_new_level_when_the_upgrade_is_finished(self) -> None:
         self.start_older(databases=1, users=2)
         node, is_cut = self.cluster.nodes[-1], False

@@ -50,6 +50,7 @@ pub(crate) async fn show(State(admin): Shared) -> Result<Json<DefaultFolders>, A
 pub(crate) async fn set(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
     let DefaultFolders { folders } = parse_body(&body)?;
     parse(&folders)?;
+    admin.host().await_level().await?;
     if admin.host().level() < DEFAULT_FOLDERS_LEVEL {
         let why = "older nodes know no default folders; run `candor upgrade finish` first";
         return Err(ApiError::BadRequest(why.into()));

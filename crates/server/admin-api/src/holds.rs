@@ -60,7 +60,8 @@ impl Admin {
         }
     }
 
-    pub(super) fn require_retention_level(&self) -> Result<(), ApiError> {
+    pub(super) async fn require_retention_level(&self) -> Result<(), ApiError> {
+        self.host().await_level().await?;
         match self.host().level() >= RETENTION_LEVEL {
             true => Ok(()),
             false => Err(ApiError::BadRequest(
@@ -74,7 +75,7 @@ pub(super) async fn place(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.require_retention_level()?;
+    admin.require_retention_level().await?;
     admin.note_first_hold().await?;
     let change = Change::Retention(RetentionChange::PlaceHold);
     users::edit(&admin, &address, change).await?;
@@ -97,7 +98,7 @@ pub(super) async fn release(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.require_retention_level()?;
+    admin.require_retention_level().await?;
     let change = Change::Retention(RetentionChange::ReleaseHold);
     users::edit(&admin, &address, change).await
 }
@@ -106,7 +107,7 @@ pub(super) async fn show(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<Json<Hold>, ApiError> {
-    admin.require_retention_level()?;
+    admin.require_retention_level().await?;
     let (address, query) = (
         address.parse()?,
         Query::Retention(RetentionQuery::HeldSince),
@@ -123,7 +124,7 @@ pub(super) async fn show(
 
 /// It reads every database's directory, and no mailbox.
 pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> {
-    admin.require_retention_level()?;
+    admin.require_retention_level().await?;
     let was_growing = admin.may_be_growing().await;
     let (host, mut all) = (admin.host(), Holds::default());
     let databases = admin.all_databases().await?;

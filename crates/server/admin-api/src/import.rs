@@ -48,6 +48,7 @@ impl Imported {
 /// Does nothing if any line is bad.
 pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Imported>, ApiError> {
     let lines: Lines = parse_body(&body)?;
+    admin.host().await_level().await?;
     let text = Text::decode(lines.text.as_bytes());
     let file = PasswdFile::parse(&text, &lines.defaults);
     if file.entries.len() + file.bad_lines.len() > MAX_ENTRIES {

@@ -24,6 +24,7 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<ScriptChecked>, ApiError> {
     let CheckScript { source } = parse_body(&body)?;
+    admin.host().await_level().await?;
     let problem = admin
         .filter
         .find_problem(source, admin.host().level())

@@ -45,6 +45,7 @@ pub(super) async fn call(
     if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
+    admin.host().await_level().await?;
     if admin.host().level() < least_level {
         return Err(ApiError::BadRequest(
             "run `candor upgrade finish` first".into(),

@@ -96,6 +96,9 @@ impl Admin {
     }
 
     pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
+        if secret.is_unusual_hash() {
+            self.host().await_level().await?;
+        }
         (self.require_known_to_all_nodes(&secret)).map_err(|why| Refusal::Invalid(why.into()))?;
         match secret {
             Secret::Clear(password) => self.passwords.hash(&password).await,

@@ -43,7 +43,7 @@ impl Host {
     }
 
     /// A node that knows no level would answer as if no later feature were in use.
-    pub(crate) async fn await_level(&self) -> Result<(), Refusal> {
+    pub async fn await_level(&self) -> Result<(), Refusal> {
         let mut rises = self.level_rises();
         let heard = timeout(FIRST_LEVEL_TIMEOUT, rises.wait_for(|()| self.level() > 0));
         heard.await.map(drop).or(Err(Refusal::Unavailable))

@@ -87,6 +87,7 @@ pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError>
 /// Answers once the order is recorded. With the present number, it only evens the slots out.
 pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow>, ApiError> {
     let (Grow { to }, host, mover) = (parse_body(&body)?, admin.host(), mover(&admin));
+    admin.host().await_level().await?;
     let layout = host.layout();
     admin
         .overseer

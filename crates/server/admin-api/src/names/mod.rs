@@ -82,10 +82,11 @@ pub(crate) fn request_for(account: &NamedAccount, change: Change) -> Request {
 }
 
 impl Admin {
-    fn require_aliases(&self) -> Result<(), NameError> {
+    async fn require_aliases(&self) -> Result<(), ApiError> {
+        self.host().await_level().await?;
         (self.host().level() >= ALIASES_LEVEL)
             .then_some(())
-            .ok_or(NameError::UpgradeUnfinished)
+            .ok_or(NameError::UpgradeUnfinished.into())
     }
 
     pub(crate) async fn meaning(&self, address: &Address) -> Result<Meaning, Refusal> {

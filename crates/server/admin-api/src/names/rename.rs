@@ -28,7 +28,7 @@ pub(crate) async fn run(
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let (from, NewName { to }) = (address.parse()?, parse_body(&body)?);
-    admin.require_aliases()?;
+    admin.require_aliases().await?;
     let account = match admin.account_named(&from).await {
         // An earlier try has got through.
         Err(ApiError::Name(NameError::OnlyAlias { account, .. })) if account == to => {
