@@ -37,6 +37,7 @@ impl Passive {
         // A symptom from before this epoch is no reason: an operator may have chosen that node.
         let suspicion = cx.suspects.get(&self.leader);
         let evidence = suspicion.filter(|it| it.seen_at > self.began);
+        let evidence = evidence.filter(|_| !cx.health.may_pass(self.leader, cx.now));
         let database = cx.store.config().database;
         let evidence = evidence.map(|it| it.evidence).filter(|it| {
             it.symptom != Symptom::Disk

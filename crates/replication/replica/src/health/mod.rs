@@ -7,6 +7,7 @@
 //! - `judge` pings a few *partners*, compares them, and may vote against one.
 //! - `spells` times each run of waits for a node, so that a sudden sickness is seen at once.
 //! - `votes` hears every node's vote. Two against a node make it a *suspect*.
+//! - `passing` keeps actives in place through stalls that are common in the fleet.
 //! - `returns` paces the way back to this node of the databases that prefer it.
 
 mod disks;
@@ -15,6 +16,7 @@ mod history;
 mod judge;
 mod losses;
 mod pace;
+mod passing;
 mod returns;
 mod spells;
 #[cfg(test)]
@@ -36,6 +38,7 @@ use gauges::{Gauges, Vitals, millis};
 use judge::Judge;
 pub use losses::PacketCounts;
 use pace::{Pace, PaceGauge};
+use passing::PassingStalls;
 use returns::Returns;
 use votes::{Vote, Votes};
 
@@ -138,6 +141,7 @@ struct State {
     pace: PaceGauge,
     judge: Judge,
     votes: Votes,
+    passing: PassingStalls,
     returns: Returns,
     /// The last vote that the others were told of, and when.
     told: Option<(NodeId, Duration)>,
@@ -305,6 +309,12 @@ impl Health {
         LogWrite { health, database }
     }
 
+    /// Whether that suspect should keep its actives for now, since its stall is likely to pass.
+    pub(crate) fn may_pass(&self, suspect: NodeId, now: Duration) -> bool {
+        let state = self.0.lock();
+        state.passing.may_pass(now, suspect, state.nodes.len())
+    }
+
     /// Whether a copy that has been following since then may take its database back now.
     pub(crate) fn allow_return(&self, following_since: Duration, now: Duration) -> bool {
         self.0.lock().returns.allow(following_since, now)
@@ -349,6 +359,7 @@ impl State {
         actions.has_changed = !suspects.keys().eq(self.suspects.keys());
         let is_suspect = self.me.is_some_and(|me| suspects.contains_key(&me));
         self.returns.note_suspicion(is_suspect, now);
+        self.passing.note(now, &suspects);
         self.suspects = suspects;
     }
 }

@@ -295,3 +295,25 @@ fn one_database_returns_on_trial_and_then_the_rest() {
     }
     assert_eq!([times[0], times[1], times[15]], [60, 65, 67]);
 }
+
+#[test]
+fn stalls_that_visit_every_node_soon_move_nothing_and_a_sickness_still_does() {
+    let mut fleet = Fleet::new(12);
+    let mut loses_actives = |node: u32, slow_for: Duration| {
+        fleet.run_for(35 * SECOND);
+        fleet.machines[node as usize].link_delay = 10 * STEP;
+        let (end, mut loses) = (fleet.now + slow_for, false);
+        let passive = fleet.machines[0].health.clone();
+        while fleet.now < end {
+            fleet.run_for(STEP);
+            loses |= passive.is_suspect(NodeId(node)) && !passive.may_pass(NodeId(node), fleet.now);
+        }
+        assert!(passive.is_suspect(NodeId(node)));
+        fleet.machines[node as usize].link_delay = Duration::ZERO;
+        loses
+    };
+    let stalls = (1..12).cycle().take(40);
+    let losers = Vec::from_iter(stalls.filter(|&node| loses_actives(node, SECOND)));
+    assert_eq!(losers, [1, 2, 3]);
+    assert!(loses_actives(5, 3 * SECOND));
+}
