@@ -11,5 +11,5 @@ a suspect keeps its actives until its symptom has lasted 2 s. It is still a susp
 
 **Cost.** In such a fleet a node that is really sick keeps its actives about 2 s longer. Three nodes are never affected.
 
-**Test.** In `stalls_that_visit_every_node_soon_move_nothing_and_a_sickness_still_does`, 3 of 40 stalls cost a node its actives, and all 40 did before.
+**Test.** In `stalls_that_visit_every_node_soon_move_nothing_and_a_sickness_still_does`, 3 of 40 stalls cost a node its actives. All 40 make a suspect, which used to be enough.
 The run on real machines was not repeated, so how many of their stalls are that short is not known.
