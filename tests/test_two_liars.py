@@ -97,8 +97,6 @@ class TwoLiars(ClusterCase):
         notes = (json.loads(it)["commits"] for name, it in self.etcd.contents().items() if name.endswith(key))
         return max((note["positions"]["0"] for some in notes for note in some), default=0)
 
-    # Known issue: a copy counts as a witness until its silence is noticed.
-    @unittest.expectedFailure
     def test_etcd_knows_of_mail_just_after_the_third_has_frozen(self):
         for _ in range(10):
             self.cluster.wait_healthy()
@@ -125,6 +123,24 @@ class TwoLiars(ClusterCase):
             for node in self.liars:
                 getattr(node, step)()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_waits()
+
+    def test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks(self):
+        self.drop_the_third()
+        # Its node runs, but cannot open the copy.
+        (self.third.data / "db0").rename(self.folder / "old-disk")
+        (self.third.data / "db0").touch()
+        self.third.start()
+        with contextlib.closing(self.third.lmtp()) as lmtp:
+            lmtp.deliver(USER, mail.message("its links work"))
+        self.etcd.kill()
+        self.lie()
+        self.deliver("precious")
+        for step in ("pause", "kill"):
+            for node in self.liars:
+                getattr(node, step)()
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), self.liars)
         self.assert_waits()
 
     def test_no_uid_names_two_messages(self):

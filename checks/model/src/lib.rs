@@ -39,6 +39,7 @@ pub mod scenarios;
 mod search;
 mod steps;
 pub mod stopping;
+pub mod third_parties;
 pub mod vouching;
 pub mod witnessed_reads;
 mod world;

@@ -9,6 +9,7 @@ use candor_model::hostile_bodies::{self, HostileBodies, NO_BODY_IS_A_RECORD};
 use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
 use candor_model::lost_maps::{self, A_START_FINDS_ALL, LostMaps};
 use candor_model::moved_copy::{self, ALL_IS_MENDED, MovedCopy, PAGE_OUTLIVES_THE_OLD_COPY};
+use candor_model::third_parties::{self, ThirdParties};
 use candor_model::witnessed_reads::{self, NO_STALE_READ, WitnessedReads};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -188,5 +189,14 @@ fn a_read_that_its_asker_proves_is_never_stale() {
     assert_holds(WitnessedReads { mutation: None });
     for mutation in [ReuseWitness, AcceptAnySession, NameDroppedAcker].map(Some) {
         assert_breaks(NO_STALE_READ, WitnessedReads { mutation });
+    }
+}
+
+#[test]
+fn a_third_party_hears_of_each_commit_before_its_client() {
+    use third_parties::Mutation::*;
+    assert_holds(ThirdParties { mutation: None });
+    for mutation in [LinkIsEnough, TwoNodesAreEnough, SlowCoordinatorIsSkipped].map(Some) {
+        assert_breaks(third_parties::NO_SILENT_LOSS, ThirdParties { mutation });
     }
 }

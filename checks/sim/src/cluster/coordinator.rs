@@ -26,6 +26,7 @@ pub(super) struct Coordinator {
     /// While it is there, swaps that finish a move are put in it instead of being made.
     held_swaps: Option<Vec<CoordinatorRequest>>,
     has_stopped_noting: bool,
+    tells_third_parties: bool,
     /// Some record has allowed UIDs to skip.
     pub has_had_skips: bool,
 }
@@ -53,6 +54,7 @@ impl Coordinator {
             room: Room::Plenty,
             held_swaps: None,
             has_stopped_noting: false,
+            tells_third_parties: true,
             has_had_skips: false,
         }
     }
@@ -250,9 +252,29 @@ impl Cluster {
         }
     }
 
-    /// As if all that follows happened between two notes.
-    pub fn stop_noting_commits(&mut self) {
+    /// As if all that follows happened between two of the notes that nodes make every few seconds.
+    pub fn stop_regular_notes(&mut self) {
         self.coordinator.has_stopped_noting = true;
+    }
+
+    /// The same, and as if no third party could be told of any commit.
+    pub fn stop_noting_commits(&mut self) {
+        self.stop_regular_notes();
+        self.coordinator.tells_third_parties = false;
+    }
+
+    pub(super) fn tells_third_parties(&self) -> bool {
+        self.coordinator.tells_third_parties
+    }
+
+    /// Returns whether the coordinator has taken it.
+    pub(super) fn try_note(&mut self, node: NodeId, commit: NotedCommit) -> bool {
+        let is_taken = self.reaches_coordinator(node) && self.coordinator.room == Room::Plenty;
+        if is_taken {
+            let noted = &mut self.coordinator.state.noted_commit;
+            *noted = commit.max(*noted);
+        }
+        is_taken
     }
 
     pub(super) fn note_commits(&mut self) {
@@ -263,11 +285,8 @@ impl Cluster {
             if let Some(replica) = self.nodes[node].replica()
                 && let Some(commit) = replica.commit_to_note(0)
                 && self.nodes[node].is_awake()
-                && !self.coordinator.is_cut_off[node]
-                && self.coordinator.room == Room::Plenty
             {
-                let noted = &mut self.coordinator.state.noted_commit;
-                *noted = commit.max(*noted);
+                self.try_note(node, commit);
             }
         }
         let delay = millis(&mut self.random, 2_000, 8_000);

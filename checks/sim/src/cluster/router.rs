@@ -1,6 +1,7 @@
 //! Carries calls between the nodes. The rules for sending them are the product's, `candor_router`.
 //! This file does what the host does around them: links, relays, timers and news of the active.
 
+mod third_parties;
 mod witnessed;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use super::process::{Local, TIMER_SLACK};
 use super::swarm::millis;
 use super::workload::Errand;
 use super::world::{Cluster, Event, MACHINES, NODES, Run};
+use third_parties::{HeldReply, Telling};
 pub(super) use witnessed::Proving;
 use witnessed::{Gathered, Witnessing};
 
@@ -39,6 +41,7 @@ pub(super) enum Routing {
     Response(Attempt, Option<Box<Result<Reply, Refusal>>>),
     Timer(Attempt),
     Witnessing(Attempt, Witnessing),
+    Telling(Attempt, Telling),
     Assigned(Assignment),
     /// A copy has applied a record of this epoch, and follows this leader.
     Epoch(Epoch, Option<NodeId>),
@@ -59,6 +62,8 @@ struct Pending {
 pub(super) struct Router {
     route: Route,
     pending: BTreeMap<usize, Pending>,
+    /// By the number of the attempt that was answered.
+    held: BTreeMap<u64, HeldReply>,
     attempts: u64,
     /// The calls that it has passed on for others, and to whom.
     relayed: Vec<(Attempt, NodeId)>,
@@ -78,6 +83,7 @@ impl Router {
         Self {
             route: Route::new(run.node, run.number, NODES.to_vec()),
             pending: BTreeMap::new(),
+            held: BTreeMap::new(),
             attempts: 0,
             relayed: Vec::new(),
             told_epoch: Epoch(0),
@@ -88,7 +94,8 @@ impl Router {
     }
 
     pub fn into_errands(self) -> impl Iterator<Item = Errand> {
-        self.pending.into_values().map(|pending| pending.errand)
+        let held = self.held.into_values().map(|it| it.pending);
+        self.pending.into_values().chain(held).map(|it| it.errand)
     }
 
     fn current(&mut self, attempt: Attempt) -> Option<&mut Pending> {
@@ -166,6 +173,7 @@ impl Cluster {
                 }
             }
             Routing::Witnessing(attempt, news) => self.go_on_witnessing(node, attempt, news),
+            Routing::Telling(attempt, news) => self.go_on_telling(node, attempt, news),
             Routing::Assigned(assignment) => self.update_route(node, |it| it.assigned(assignment)),
             Routing::Epoch(..) if !self.process(node).router.hears_of_epochs => {}
             Routing::Epoch(epoch, active) => {
@@ -209,6 +217,7 @@ impl Cluster {
         for (attempt, _) in lost {
             self.route(node, Routing::Response(attempt, None));
         }
+        self.stop_telling(node, peer);
     }
 
     pub(super) fn respond(
@@ -350,7 +359,10 @@ impl Cluster {
 
     fn end_call(&mut self, node: NodeId, client: usize, result: Result<Reply, Refusal>) {
         let pending = self.process(node).router.pending.remove(&client);
-        let pending = pending.expect("it has a call");
+        self.reply_once_witnessed(node, pending.expect("it has a call"), result);
+    }
+
+    fn give_reply(&mut self, pending: Pending, result: Result<Reply, Refusal>) {
         match result {
             Err(Refusal::InDoubt) => return self.give_up(pending.errand),
             Err(Refusal::Unavailable | Refusal::NoRoom) => return self.refused(pending.errand),

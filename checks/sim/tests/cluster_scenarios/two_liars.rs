@@ -7,7 +7,7 @@ use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
 use crate::kept_log::next_body_page;
-use crate::{SECOND, needs, scenario_of};
+use crate::{PROMPT, SECOND, assert_delivers_within, needs, scenario_of};
 
 fn await_acker(cluster: &mut Cluster, acker: NodeId) {
     assert!(cluster.run_until(20 * SECOND, |it| it.assignment().ackers == [acker]));
@@ -203,4 +203,44 @@ fn the_node_that_passed_a_confirmation_on_makes_the_database_wait() {
             bring_back(cluster, [active, acker]);
         },
     );
+}
+
+#[test]
+fn the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze() {
+    needs(Sabotage::NoThirdParty, |cluster, [active, acker, third]| {
+        stop_clients(cluster);
+        cluster.stop_regular_notes();
+        cluster.back_up_disk(active);
+        cluster.back_up_disk(acker);
+        cluster.pause(third);
+        assert_delivers_within(cluster, active, PROMPT);
+        cluster.kill(third);
+        assert_waits_for_lost_log(cluster, [active, acker]);
+        bring_back(cluster, [active, acker]);
+    });
+}
+
+#[test]
+fn without_the_coordinator_the_third_node_knows_of_mail_that_its_copy_lacks() {
+    for front in 0..2 {
+        needs(
+            Sabotage::NoThirdParty,
+            |cluster, nodes @ [active, acker, third]| {
+                stop_clients(cluster);
+                cluster.stop_regular_notes();
+                cluster.kill(third);
+                cluster.hang_disk(third);
+                await_acker(cluster, acker);
+                cluster.start(third);
+                cluster.run_for(SECOND);
+                cluster.stop_coordinator();
+                cluster.back_up_disk(active);
+                cluster.back_up_disk(acker);
+                assert_delivers_within(cluster, nodes[front], PROMPT);
+                assert_waits_for_lost_log(cluster, [active, acker]);
+                cluster.free_disk(third);
+                bring_back(cluster, [active, acker]);
+            },
+        );
+    }
 }

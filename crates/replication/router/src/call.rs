@@ -123,6 +123,11 @@ impl PendingCall {
         }
     }
 
+    /// The copy that it was last sent to, if it is a change whose effect a client can see.
+    pub(crate) fn changed_by(&self) -> Option<NodeId> {
+        self.is_visible.then_some(self.way.to)
+    }
+
     fn fail(&self, reason: Refusal) -> Step {
         Step::Done(Err(self.failure(reason)))
     }

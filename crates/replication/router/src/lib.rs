@@ -13,11 +13,13 @@ mod call;
 mod route;
 #[cfg(test)]
 mod tests;
+mod third_parties;
 mod way;
 mod witness;
 
 pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass, SLOW_CALL_DURATION};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
 pub use route::Route;
+pub use third_parties::{Party, THIRD_PARTY_TIMEOUT, ThirdParties};
 pub use way::Way;
 pub use witness::WITNESS_TIMEOUT;

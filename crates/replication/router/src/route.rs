@@ -107,16 +107,15 @@ impl Route {
         self.confirmed
     }
 
-    /// The same, in the epoch that answered last.
-    pub fn last_seen(&self) -> Lsn {
-        let CommitPoint { epoch, position } = self.seen;
-        Lsn { epoch, position }
+    /// A reply to this node has named that, or another node is about to pass one on that does.
+    pub fn note_confirmed(&mut self, commit: Lsn) {
+        self.confirmed = self.confirmed.max(commit);
     }
 
     /// Whichever epoch answered last counts. If that was an old one, it costs a round trip.
     pub(crate) fn note_commit(&mut self, point: CommitPoint) {
         let CommitPoint { epoch, position } = point;
-        self.confirmed = self.confirmed.max(Lsn { epoch, position });
+        self.note_confirmed(Lsn { epoch, position });
         if point.epoch != self.seen.epoch || point.position > self.seen.position {
             self.seen = point;
         }

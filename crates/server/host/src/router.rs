@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use candor_cluster::requester::{Effect, is_still_wanted};
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CallId, Change, Operation, Refusal, Reply, Request};
-use candor_router::{Event, Links, PendingCall, Route, Step, Way};
+use candor_mail::{Call, CallId, Change, CommitPoint, Operation, Refusal, Reply, Request};
+use candor_router::{Event, Links, PendingCall, Route, Step, ThirdParties, Way};
+use candor_store::Lsn;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -162,11 +163,13 @@ impl Host {
                     if !awaits_repair {
                         self.note_call(database, request, started.elapsed());
                     }
-                    if matches!((&request.operation, &result), (Operation::Change(_), Ok(_)))
-                        && let Some(commit) = self.unwitnessed_commit(database)
+                    if let Ok(reply) = &result
+                        && let Some(parties) = self.third_parties(database, &pending.call)
                     {
+                        let CommitPoint { epoch, position } = reply.committed;
+                        let commit = Lsn { epoch, position };
                         // Boxed, or every session's future would have room for it.
-                        Box::pin(self.await_note(database, commit)).await;
+                        Box::pin(self.await_third_parties(database, commit, parties)).await;
                     }
                     return result;
                 }
@@ -229,6 +232,11 @@ impl Host {
         }
         let question = Question::Call(database, call, interest, None);
         self.ask(first_hop, question).await.into()
+    }
+
+    fn third_parties(&self, database: DatabaseId, call: &PendingCall) -> Option<ThirdParties> {
+        self.0.copies.get(&database)?;
+        self.with_links(|links| (self.route(database)).read(|it| it.third_parties(call, links)))
     }
 
     fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {

@@ -3,6 +3,8 @@
 //! Mail is most of the bytes, and is not copied into its frame or out of it. A frame with large
 //! *loads* is encoded without them, and followed by their numbers and lengths, then the loads.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use candor_archive::UnixMs;
 use candor_cluster::{Lane, Parts};
@@ -88,6 +90,8 @@ pub(crate) enum Question {
     Disk(crate::DiskNumber, crate::DiskOrder),
     /// From level 4 on.
     Admin(Bytes),
+    /// From level 5 on: commits that the asker is about to confirm. They count for [`Self::Confirmed`].
+    Remember(BTreeMap<DatabaseId, Lsn>),
 }
 
 #[derive(Serialize, Deserialize)]

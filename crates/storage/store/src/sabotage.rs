@@ -67,6 +67,8 @@ pub enum Sabotage {
     ForgetToldCommit,
     /// An activation does not ask the nodes what they have confirmed to clients.
     IgnoreConfirmations,
+    /// A change is confirmed though only the two nodes that hold it know of it.
+    NoThirdParty,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.

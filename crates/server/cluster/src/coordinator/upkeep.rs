@@ -30,7 +30,7 @@ pub(super) struct Warnings {
 }
 
 impl Coordinator {
-    /// The built-in coordinator lies on a node's own disk, so it is no third party.
+    /// The built-in coordinator keeps no old values, so writes do not fill it.
     pub fn is_etcd(&self) -> bool {
         matches!(self.backend(), Backend::Etcd(_))
     }

@@ -139,7 +139,6 @@ impl Host {
 /// One write covers all that has come meanwhile. A node whose disk hangs or fails gives no new vote.
 pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
     tokio::spawn(outbox::keep_sending(host.clone()));
-    tokio::spawn(noting::keep_noting(host.clone()));
     tokio::spawn(last_seen::keep_saving(host.clone(), folder.clone()));
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
