@@ -1,5 +1,7 @@
 //! A copy loses its files, but its data folder keeps the id that the record names.
 
+use candor_store::Position;
+
 use super::*;
 
 /// The coordinator and `emptied` forget a failover. Only `holder`, which is down, has the later mail.
@@ -72,7 +74,7 @@ fn a_copy_that_is_only_partly_refilled_is_no_witness_either() {
         cluster.run_for(SECOND);
         cluster.wipe_disk(emptied);
         cluster.start(emptied);
-        let start = candor_store::Position::START + 1;
+        let start = Position::START + 1;
         let has_some = |it: &Cluster| {
             it.status(emptied).is_some() && it.replica(emptied).store().durable() >= start
         };
@@ -88,4 +90,49 @@ fn a_copy_that_is_only_partly_refilled_is_no_witness_either() {
         cluster.start(holder);
         assert_delivers_within(cluster, old, 8 * SECOND);
     });
+}
+
+/// An active that is not published yet sends the log from its start, and no seed.
+#[test]
+fn nor_is_one_whose_refilling_broke_off_during_an_activation() {
+    for old_restarts in [false, true] {
+        scenario(|cluster, [old, holder, emptied]| {
+            cluster.set_load(false);
+            super::damage::deliver_long(cluster, super::damage::COLD..super::damage::COLD + 1);
+            cluster.back_up_coordinator();
+            cluster.isolate(old);
+            cluster.cut_off_coordinator(old);
+            let first_epoch = cluster.assignment().epoch;
+            assert_delivers_within(cluster, holder, 4 * SECOND);
+            cluster.kill(holder);
+            cluster.wipe_disk(emptied);
+            [holder, emptied]
+                .into_iter()
+                .for_each(|it| cluster.start(it));
+            cluster.run_for(4 * SECOND);
+            cluster.vouch_for_silent_nodes();
+            let has_some = |it: &Cluster| it.replica(emptied).store().durable() > Position::START;
+            assert!(cluster.run_until(8 * SECOND, has_some));
+            [holder, emptied]
+                .into_iter()
+                .for_each(|it| cluster.kill(it));
+            cluster.restore_coordinator();
+            cluster.reconnect_coordinator();
+            cluster.start(emptied);
+            cluster.run_for(SECOND);
+            assert_eq!(
+                cluster.replica(emptied).store().end().last.epoch,
+                first_epoch
+            );
+            if old_restarts {
+                cluster.terminate(old);
+                cluster.start(old);
+            }
+            cluster.heal_network();
+            cluster.run_for(5 * SECOND);
+            assert_nothing_is_answered(cluster, old);
+            cluster.start(holder);
+            assert_delivers_within(cluster, old, 8 * SECOND);
+        });
+    }
 }

@@ -359,7 +359,10 @@ impl Context {
             has_pending_pages: !store.pending().is_empty(),
             runs,
             islands: store.islands().to_vec(),
-            log_start: store.log_start(),
+            log_start: match store.is_refilling() {
+                true => Standing::REFILLING,
+                false => store.log_start(),
+            },
             committed: store.committed(),
             known_commit: store.known_commit(),
             told_commit: self.told_commit,
@@ -389,6 +392,10 @@ impl Context {
     /// Appends as many of the records as there is room for.
     pub fn append(&mut self, records: &mut VecDeque<Record>) -> Result<(), LogError> {
         while let Some(record) = records.front() {
+            let epoch = self.promised();
+            if record.lsn().epoch < epoch && !self.store.mark_if_empty(epoch) {
+                break;
+            }
             match self.store.append(record.clone()) {
                 Ok(()) => drop(records.pop_front()),
                 Err(LogError::NoRoom) => break,

@@ -285,6 +285,7 @@ impl Passive {
 
     fn take_seed(&mut self, cx: &mut Context, session: Session, image: MapImage) {
         cx.spoil_verification();
+        cx.store.mark_if_empty(self.epoch);
         match cx.store.seed(image) {
             Ok(()) => self.offer(),
             // A new leader may not have applied all that this copy knows to be committed.

@@ -29,7 +29,7 @@ pub struct Standing {
     /// Those of its last epochs, as far as it has committed them.
     pub ids: Vec<EpochId>,
     pub islands: Vec<Run>,
-    /// Records before this are no longer to be had from it.
+    /// Records before this are no longer to be had from it. See also [`Self::REFILLING`].
     pub log_start: Position,
     pub committed: Position,
     pub known_commit: Position,
@@ -43,12 +43,20 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// The `log_start` of a copy that was empty, and has only a part of the past so far. A released
+    /// message can get no further field, and older builds only rank candidates by this one.
+    pub const REFILLING: Position = Position(u64::MAX);
+
     /// Logs compare by last epoch, then by length.
     pub(crate) fn log_end(&self) -> (Epoch, Position) {
         end_of(&self.runs)
     }
 
     /// Such a copy is no witness of the past, even in the data folder that the record names.
+    pub(crate) fn lacks_past(&self) -> bool {
+        self.is_empty() || self.log_start == Self::REFILLING
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.log_end().1 == Position::START && self.islands.is_empty()
     }

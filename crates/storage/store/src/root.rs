@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::MapExtent;
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, LogPoint, PAGE_BYTES, PageId, Position, envelope};
+use crate::{Config, Damage, Epoch, Finding, LogPoint, PAGE_BYTES, PageId, Position, envelope};
 
 pub(crate) const SLOTS: u64 = 2;
 /// Far enough apart that one stray page cannot land on both.
@@ -34,6 +34,9 @@ pub(crate) struct Root {
     /// Earlier checkpoints that the ring may still hold, oldest first. They are the record
     /// boundaries from which the retained log can be walked and checked.
     pub marks: Vec<Position>,
+    /// See [`crate::Store::is_refilling`]. Unless it is zero, it follows the other fields, where older builds do not look.
+    #[serde(skip)]
+    pub refill_goal: Epoch,
 }
 
 impl Root {
@@ -49,6 +52,7 @@ impl Root {
             map: MapExtent::EMPTY,
             older_map: None,
             marks: vec![Position::START],
+            refill_goal: Epoch(0),
         }
     }
 
@@ -93,7 +97,10 @@ impl Root {
 
     pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
         let file = config.file(FileKind::Root);
-        let (bytes, _) = envelope::encode(self, envelope::ROOT, config.identity);
+        let (bytes, _) = match self.refill_goal {
+            Epoch(0) => envelope::encode(self, envelope::ROOT, config.identity),
+            goal => envelope::encode(&(self, goal), envelope::ROOT, config.identity),
+        };
         // Within one sector a power cut cannot tear it, and so cannot pass for damage.
         assert!(bytes.len() <= SECTOR_BYTES, "the marks are bounded");
         io.write(file, Self::offset(self.sequence), &bytes).await?;
@@ -110,11 +117,21 @@ impl Root {
         })
     }
 
+    fn decode(whole: &[u8]) -> Result<Self, Damage> {
+        match envelope::decode(whole) {
+            Ok((root, refill_goal)) => Ok(Self {
+                refill_goal,
+                ..root
+            }),
+            Err(_) => envelope::decode(whole),
+        }
+    }
+
     pub async fn read(io: &Io, config: &Config, slot: u64) -> Result<Self, Finding> {
         let (file, offset) = (config.file(FileKind::Root), Self::offset(slot));
         let (bytes, present) = io.read(file, offset, BLOCK_BYTES).await?;
         envelope::open(&bytes, envelope::ROOT, config.identity)
-            .and_then(envelope::decode)
+            .and_then(Self::decode)
             .and_then(|root: Self| root.is_possible().then_some(root).ok_or(Damage::Corrupt))
             .map_err(|damage| Finding {
                 file,

@@ -181,12 +181,14 @@ impl Active {
                     || common_end(&runs, &standing.runs) < standing.committed
                     || standing.is_given_up_by(&runs, published);
                 let is_emptied = published == epoch
-                    && standing.is_empty()
+                    && standing.lacks_past()
                     && self.assignment.names_folder(from, standing.folder);
                 let is_admitted = self.ackers.admitted.get(&from) == Some(&standing.instance);
-                // With only the log's start it would pass for a witness. A seed brings all epochs at once.
-                let needs_seed =
-                    is_emptied && cx.store.applied().position >= self.opened && cx.is_sound();
+                // A seed brings all epochs at once, also to a build that cannot mark a partial refill.
+                let needs_seed = is_emptied
+                    && standing.is_empty()
+                    && cx.store.applied().position >= self.opened
+                    && cx.is_sound();
                 match may_cut {
                     true if diverged => {
                         feed.suspend(session);

@@ -233,7 +233,8 @@ fn rank(cx: &Context, known: &Assignment, heard: &Heard, chain: &[Run]) -> Optio
             .filter(|its| its.committed <= common_end(chain, &its.runs))
             .filter(|its| !its.is_given_up_by(chain, known.published_epoch))?;
         let end = standing.log_end().1;
-        let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;
+        let best_end = best.log_end().1;
+        let is_near = end >= best.log_start.min(best_end) && best_end - end <= NEAR_BYTES;
         let preference = known.copies.iter().position(|&copy| copy == node)?;
         Some((
             !standing.disk_lags,

@@ -137,6 +137,7 @@ impl Context {
                 .is_some_and(|it| it.0 != self.me && self.has_promised(shown.epoch, it))
             && known.is_some_and(|it| it.names_folder(self.me, self.folder))
             && self.store.end().last.epoch > Epoch(0)
+            && !self.store.is_refilling()
         {
             self.quorum.paired_watch = Some(shown.watch);
         }

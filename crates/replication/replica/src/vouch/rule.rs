@@ -67,10 +67,10 @@ impl Tally {
 
 /// Whether one of these copies took part in whatever the coordinator may have forgotten. That took two
 /// copies, so two of three will do, but only in folders that the record names: any other may be newer.
-/// An empty copy remembers nothing, whatever its folder.
+/// A copy that is empty, or only partly refilled, has forgotten it, whatever its folder.
 fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
     let named = (heard.iter()).filter(|&(&node, its)| claim.names_folder(node, its.folder));
-    named.filter(|(_, its)| !its.is_empty()).count() >= 2
+    named.filter(|(_, its)| !its.lacks_past()).count() >= 2
         || claim.copies.iter().all(|node| heard.contains_key(node))
 }
 

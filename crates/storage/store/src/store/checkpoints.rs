@@ -10,7 +10,7 @@ use crate::checkpoint::{self, Plan};
 use crate::outbox::Event;
 use crate::root::Root;
 use crate::routine::Routine;
-use crate::{Config, LogPoint, MapImage, PageId};
+use crate::{Config, Epoch, LogPoint, MapImage, PageId};
 
 /// 2^32 divided by the golden ratio. Its multiples lie evenly round a circle, however many there are.
 const PHASE_STEP: u32 = 0x9E37_79B9;
@@ -42,6 +42,8 @@ pub(super) struct Checkpoints {
     pub root: Root,
     /// Recovery fell back on an earlier map, so `root` is no longer just what the disk holds.
     pub root_is_amended: bool,
+    /// For the next root.
+    pub refill_goal: Epoch,
     is_behind_root: bool,
     stage: Stage,
     requested: bool,
@@ -59,6 +61,7 @@ impl Checkpoints {
     /// A state that `is_behind_root` is not saved until it moves on, as the next start may read more.
     pub fn new(root: Root, needs_snapshot: bool, is_behind_root: bool) -> Self {
         Self {
+            refill_goal: root.refill_goal,
             root,
             root_is_amended: needs_snapshot,
             is_behind_root,
@@ -86,6 +89,10 @@ impl Checkpoints {
     /// The map that `root` names is not known to be damaged, or about to be replaced.
     pub fn is_root_whole(&self) -> bool {
         !(self.needs_snapshot || self.is_writing_snapshot || self.saving_seed)
+    }
+
+    pub fn request_if_idle(&mut self) {
+        self.requested |= matches!(self.stage, Stage::Idle);
     }
 
     pub fn is_saving_seed(&self) -> bool {
@@ -225,10 +232,14 @@ impl Store {
             true => known_commit,
             false => known_commit.max(last.known_commit),
         };
+        if image.point.last.epoch >= checkpoints.refill_goal {
+            checkpoints.refill_goal = Epoch(0);
+        }
         let plan = Plan {
             root: Root {
                 read_back_from: self.read_back.oldest().unwrap_or(image.point.position),
                 bookmark: self.bookmark,
+                refill_goal: checkpoints.refill_goal,
                 ..last.successor(image.point, known_commit)
             },
             parts: match snapshot {

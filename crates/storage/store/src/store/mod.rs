@@ -16,6 +16,7 @@ mod export;
 mod invariants;
 mod map_read_back;
 mod read_back;
+mod refilling;
 mod repair;
 mod replicate;
 mod segment_refill;
