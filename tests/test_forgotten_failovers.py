@@ -86,7 +86,7 @@ class AmongThree(Forgetting, ClusterCase):
         self.kill_together([holder, emptied])
         shutil.rmtree(emptied.data / "db0")
         self.etcd.put_files_back(files)
-        self.etcd.write_as_another_user(100)
+        self.etcd.hide_restore()
         emptied.start()
         old.resume()
         self.assert_waits_until([holder], old, 8)
@@ -134,7 +134,7 @@ class AmongFive(Forgetting, ArchiveCase):
         self.flush()
         self.kill_together(passives)
         self.etcd.put_files_back(files)
-        self.etcd.write_as_another_user(100)
+        self.etcd.hide_restore()
         for node in spares:
             node.start()
         old.resume()

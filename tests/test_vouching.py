@@ -78,8 +78,7 @@ class Vouching(Moves, ClusterCase):
         for node in (active, *spares):
             node.kill()
         self.etcd.put_files_back(backup)
-        # Or the passives would notice an older revision than they have seen.
-        self.etcd.write_as_another_user(50)
+        self.etcd.hide_restore()
         return active, passives, spares
 
     def test_a_lone_active_rebuilds_after_a_restart_of_etcd_and_keeps_its_uid_validity(self):
@@ -165,7 +164,7 @@ class Vouching(Moves, ClusterCase):
         emptied.kill()
         emptied.replace_disk()
         self.etcd.put_files_back(backup)
-        self.etcd.write_as_another_user(50)
+        self.etcd.hide_restore()
         deposed.resume()
         emptied.start()
         self.assert_waits(deposed, "Too few nodes can confirm")

@@ -84,6 +84,14 @@ class Etcd:
         for _ in range(times):
             opener.open(self.url + "/v3/kv/put", request, timeout=30).close()
 
+    def hide_restore(self):
+        """Raises the revision and each node's stamp, so that only the nodes' other defences are left."""
+        self.write_as_another_user(200)
+        for key in self.contents():
+            prefix, _, node = key.partition("/nodes/")
+            if node.isdigit():
+                self.ask("put", f"{prefix}/stamps/{node}", json.dumps({"format": 1, "stamp": 1_000_000}))
+
     def fill_up(self):
         """Starts again over its quota: it answers reads, and refuses writes until `make_room`."""
         self.kill()
