@@ -143,3 +143,31 @@ class AmongFive(Forgetting, ArchiveCase):
         with contextlib.suppress(AssertionError):
             wait_until(lambda: post(old, "/v1/databases/0/move", move), "the order", 15, pause=0.3)
         self.assert_waits_until(passives, old, 12)
+
+    def test_the_archive_keeps_old_passives_from_failing_over_after_a_vouched_rebuild(self):
+        active, one, other, joining, spare = self.begin(nodes=5)
+        self.flush()
+        # The active gives no waiver before its passives have gone.
+        for node in (one, other):
+            node.pause()
+        spare.kill()
+        files = self.etcd.copy_files()
+
+        def has_rebuilt():
+            orders = {"databases/0/move": {"from": one.id, "to": joining.id}}
+            orders["coordinator/vouch"] = {"accept_data_loss": True}
+            for path, order in orders.items():
+                active.http("POST", f"/v1/{path}", f"Bearer {active.token}", order)
+            database = self.database(active)
+            return database["state"] == "online" and one.id not in [it["node"] for it in database["copies"]]
+
+        wait_until(has_rebuilt, lambda: f"the rebuild: {self.database(active)}", pause=0.3)
+        self.deliver(active, "after")
+        wait_until(lambda: active.http("POST", "/v1/archive/flush", f"Bearer {active.token}", {})[0] == 200, "a flush")
+        self.kill_together([active, joining])
+        self.etcd.put_files_back(files)
+        self.etcd.hide_restore()
+        spare.start()
+        for node in (one, other):
+            node.resume()
+        self.assert_waits_until([active, joining], one, 8)

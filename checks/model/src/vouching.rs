@@ -6,6 +6,7 @@
 //! quorum and who may activate are decided by the product's own functions.
 
 use std::collections::BTreeSet;
+use std::fmt::Debug;
 use std::sync::LazyLock;
 
 use candor_replica::decisions::{Heard, Standing, Tally, claim, judge_with_votes};
@@ -48,6 +49,10 @@ pub struct Vouching {
     pub may_replace_disk: bool,
     /// The active has waived its votes beforehand.
     pub is_waived: bool,
+    /// Under its first watch, an operator answers for the nodes that this side does not hear.
+    pub vouched_for: Option<Side>,
+    /// It has all mail at once, and each side asks it unless its watch is unbroken.
+    pub has_archive: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -107,6 +112,15 @@ pub enum Step {
     Restart(Record),
     ReplaceDisk,
     Enrol(usize),
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Active => Self::Passives,
+            Self::Passives => Self::Active,
+        }
+    }
 }
 
 fn node(index: usize) -> NodeId {
@@ -179,7 +193,7 @@ impl Vouching {
             silent: silent.map(node).collect(),
             has_watched: is_proven && has_shown,
             has_watched_pair: party.watch == 0 && has_shown,
-            is_excused: false,
+            is_excused: self.vouched_for == Some(side) && party.watch == 0 && has_shown,
             is_waived: self.is_waived && !self.has(Mutation::WaiverIsBroken),
             latest: party.latest.clone(),
         };
@@ -200,8 +214,9 @@ impl Vouching {
         let has_written = party.has_written_after_votes || self.has(Mutation::NoWriteAfterVotes);
         match party.record {
             Record::Closing => {
-                tally.allows_lone_move(record.epoch)
-                    && (has_written || tally.majority_confirms(record.epoch))
+                tally.is_excused
+                    || (tally.allows_lone_move(record.epoch)
+                        && (has_written || tally.majority_confirms(record.epoch)))
             }
             Record::Claimed => {
                 judge_with_votes(&record, NotedCommit::default(), &passives(), &tally).is_ok()
@@ -224,6 +239,24 @@ impl Vouching {
 }
 
 impl World {
+    pub fn has_gone_on(&self, side: Side) -> bool {
+        matches!(
+            self.parties[side as usize].record,
+            Record::Rebuilt | Record::FailedOver
+        )
+    }
+
+    /// All that one side, the coordinator and these nodes know between them.
+    pub fn as_seen_by(&self, side: Side, nodes: &[usize]) -> impl PartialEq + Debug + use<> {
+        let memories = Vec::from_iter(nodes.iter().map(|&it| self.memories[it].clone()));
+        (
+            self.record,
+            self.restarts,
+            self.parties[side as usize].clone(),
+            memories,
+        )
+    }
+
     fn swap(&mut self, side: Side) -> Option<()> {
         let party = &mut self.parties[side as usize];
         let new = match (party.record, side) {
@@ -318,7 +351,9 @@ impl Model for Vouching {
             }
             Step::Decide(side) => {
                 let party = &mut next.parties[side as usize];
-                self.may_go_on(party, side).then_some(())?;
+                let is_archived = self.has_archive && world.has_gone_on(side.other());
+                let is_stopped = is_archived && !self.tally(party, side).has_watched_pair;
+                (self.may_go_on(party, side) && !is_stopped).then_some(())?;
                 // Nothing else matters from here on.
                 *party = Party {
                     record: party.record,

@@ -95,6 +95,18 @@ impl Cluster {
         }
     }
 
+    /// As `Host::archived_end`. An archive that has faults tells nothing.
+    pub(super) fn archived_end(&self) -> Option<Lsn> {
+        let archive = (self.archive.as_ref()).filter(|it| it.faults.iter().all(Option::is_none))?;
+        let log = self.mail_state.committed_log();
+        let end = log.last()?.end().position;
+        let last = (log.iter()).rfind(|it| it.position() + archive.lag_bytes < end)?;
+        Some(Lsn {
+            epoch: last.lsn().epoch,
+            position: last.end().position,
+        })
+    }
+
     /// The newest images that it has, up to the wanted versions or short of them.
     fn archived(
         &self,

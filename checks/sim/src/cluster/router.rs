@@ -110,6 +110,8 @@ impl Cluster {
         let linked = nodes.filter(|&node| node == asker || self.network.is_up(asker, node));
         let processes = linked.filter_map(|node| self.nodes[node].process.as_ref());
         let highest = processes.map(|it| it.router.route.confirmed()).max();
+        let asks_archive = (self.nodes[asker].replica()).filter(|it| it.may_be_left_behind());
+        let highest = highest.max(asks_archive.and_then(|_| self.archived_end()));
         let answer = Input::Confirmed(claimed, highest.unwrap_or_default());
         self.tell(asker, std::time::Duration::ZERO, Local::Input(answer));
     }

@@ -82,8 +82,18 @@ impl Cluster {
             Copy::Opening(_) => poll.seen.has_forgotten_forcing(),
             Copy::Closed => false,
         };
+        let asks_archive =
+            (self.nodes[node].replica()).filter(|it| node == asker && it.is_lone_active());
+        let archived = asks_archive.and_then(|_| self.archived_end());
+        let claimed = poll.seen.claimed.max(archived.unwrap_or_default().epoch);
         let memory = &mut self.nodes[node].device.memory;
-        memory.note(database, &poll.seen);
+        memory.note(
+            database,
+            &Seen {
+                claimed,
+                ..poll.seen.clone()
+            },
+        );
         if let Some(vote) = memory
             .vote(database, poll, &voters)
             .filter(|_| !is_contested)

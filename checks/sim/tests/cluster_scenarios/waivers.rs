@@ -111,31 +111,57 @@ fn a_node_that_cannot_vote_does_not_keep_the_active_from_waiving() {
     });
 }
 
-// Known issue, expected to fail: without an archive, this equals two dead passives and a restart of the coordinator.
+/// Two of five nodes go on by an operator's word, and die. The coordinator forgets that.
+fn forget_a_vouched_step(cluster: &mut Cluster, pair: [NodeId; 2], step: impl Fn(&mut Cluster)) {
+    let all = NODES.into_iter().chain([NEW, OTHER_NEW]);
+    cluster.back_up_coordinator();
+    for node in all.filter(|it| !pair.contains(it)) {
+        cluster.isolate(node);
+        cluster.cut_off_coordinator(node);
+    }
+    step(cluster);
+    cluster.run_for(6 * SECOND);
+    cluster.vouch_for_silent_nodes();
+    assert_delivers_within(cluster, pair[0], 8 * SECOND);
+    pair.into_iter().for_each(|it| cluster.kill(it));
+    cluster.restore_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.heal_network();
+}
+
+fn forget_a_vouched_failover(cluster: &mut Cluster, [old, one, other]: [NodeId; 3]) {
+    forget_a_vouched_step(cluster, [one, other], |_| {});
+    cluster.begin_move(one, NEW);
+    cluster.run_for(20 * SECOND);
+    assert_nothing_is_answered(cluster, old);
+}
+
+fn forget_a_vouched_rebuild(cluster: &mut Cluster, [active, one, _]: [NodeId; 3]) {
+    forget_a_vouched_step(cluster, [active, NEW], |it| _ = it.begin_move(one, NEW));
+    cluster.run_for(10 * SECOND);
+    assert_nothing_is_answered(cluster, one);
+}
+
+#[test]
+fn the_archive_keeps_old_copies_from_going_on_after_a_vouched_step_was_forgotten() {
+    for forget in [forget_a_vouched_failover, forget_a_vouched_rebuild] {
+        moving(|cluster, nodes| {
+            cluster.set_archive(&[None], 0);
+            forget(cluster, nodes);
+        });
+    }
+}
+
+// Expected to fail under any design: without an archive, this equals two dead passives and a restart of the coordinator.
 #[test]
 #[should_panic(expected = "forked log")]
 fn a_deposed_active_does_not_rebuild_after_a_vouched_failover_was_forgotten() {
-    moving(|cluster, [old, one, other]| {
-        cluster.back_up_coordinator();
-        cluster.isolate(old);
-        cluster.cut_off_coordinator(old);
-        for node in [NEW, OTHER_NEW] {
-            cluster.kill(node);
-        }
-        cluster.run_for(4 * SECOND);
-        cluster.vouch_for_silent_nodes();
-        assert_delivers_within(cluster, one, 8 * SECOND);
-        for node in [one, other] {
-            cluster.kill(node);
-        }
-        cluster.restore_coordinator();
-        cluster.reconnect_coordinator();
-        cluster.heal_network();
-        for node in [NEW, OTHER_NEW] {
-            cluster.start(node);
-        }
-        cluster.begin_move(one, NEW);
-        cluster.run_for(20 * SECOND);
-        assert_nothing_is_answered(cluster, old);
-    });
+    moving(forget_a_vouched_failover);
+}
+
+// The same: this equals a dead active, a dead spare and a restart of the coordinator.
+#[test]
+#[should_panic(expected = "forked log")]
+fn old_passives_do_not_fail_over_after_a_vouched_rebuild_was_forgotten() {
+    moving(forget_a_vouched_rebuild);
 }

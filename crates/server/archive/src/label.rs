@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use candor_disk::DatabaseId;
-use candor_store::Epoch;
+use candor_store::{Epoch, LogPoint, Lsn};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -200,20 +200,18 @@ impl History {
             .unwrap_or(Epoch(0)))
     }
 
-    /// The epoch in which the archived log of that database ends.
-    pub async fn newest_archived_epoch(&self, database: DatabaseId) -> Result<Epoch> {
+    /// Where the archived log of that database ends.
+    pub async fn archived_end(&self, database: DatabaseId) -> Result<Lsn> {
         let Some(timeline) = self.newest_timeline(database).await? else {
-            return Ok(Epoch(0));
+            return Ok(Lsn::NEVER);
         };
-        Ok(match timeline.last_segment(|_| true).await? {
-            Some(name) => timeline
-                .trailer(name)
-                .await?
-                .end
-                .last
-                .epoch
-                .max(timeline.epoch),
-            None => timeline.epoch,
+        let end = match timeline.last_segment(|_| true).await? {
+            Some(name) => timeline.trailer(name).await?.end,
+            None => LogPoint::GENESIS,
+        };
+        Ok(Lsn {
+            epoch: end.last.epoch.max(timeline.epoch),
+            position: end.position,
         })
     }
 

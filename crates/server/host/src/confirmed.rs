@@ -1,5 +1,5 @@
 //! Asks all nodes how far they have seen a database commit, for an activation that no running copy
-//! vouches for.
+//! vouches for. If silent nodes may have left these copies behind, it asks the archive too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +25,15 @@ impl Host {
         let host = self.clone();
         self.0.runtime.spawn(async move {
             let ask = |&node: &NodeId| timeout(ANSWER_TIMEOUT, host.confirmed_by(node, copy.id));
-            let answers = join_all(host.nodes().iter().map(ask)).await;
-            let highest = answers.into_iter().flatten().max().unwrap_or(Lsn::NEVER);
+            let archived = async {
+                match copy.inspect(|it| it.replica().may_be_left_behind()) {
+                    Ok(true) => host.archived_end(copy.id).await,
+                    _ => Lsn::NEVER,
+                }
+            };
+            let nodes = host.nodes();
+            let (answers, archived) = tokio::join!(join_all(nodes.iter().map(ask)), archived);
+            let highest = answers.into_iter().flatten().fold(archived, Lsn::max);
             copy.post(
                 host,
                 Work::Result(generation, Input::Confirmed(claimed, highest)),

@@ -192,6 +192,16 @@ impl Candidate {
             && self.heard.values().all(|its| its.log_end().0 == Epoch(0))
     }
 
+    /// Whether silent nodes may have gone on by an operator's word, which the coordinator has forgotten
+    /// since. No quorum has heard of that, so only the archive can tell.
+    pub fn may_be_left_behind(&self, cx: &Context) -> bool {
+        let tally = cx.tally_for_claim(&self.claim);
+        tally.is_needed()
+            && tally.silent.len() >= 2
+            && !tally.has_watched_pair
+            && !(self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
+    }
+
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
@@ -245,8 +255,8 @@ impl Candidate {
                 return Outcome::GaveUp("the copies' logs contradict each other");
             }
             let is_forced = cx.force_behind(&self.claim).is_some();
-            if !(is_vouched_for || is_forced || self.confirmations.are_in_log(cx, self.claim.epoch))
-            {
+            let is_certain = is_vouched_for && !self.may_be_left_behind(cx);
+            if !(is_certain || is_forced || self.confirmations.are_in_log(cx, self.claim.epoch)) {
                 // The node bounds that wait.
                 if matches!(self.confirmations, Confirmations::Awaited) {
                     self.progressed = cx.now;

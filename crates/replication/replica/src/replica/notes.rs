@@ -28,6 +28,11 @@ impl Replica {
         matches!(&self.role, Role::Active(active) if active.waiting(&self.cx).is_some())
     }
 
+    /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the archived log too.
+    pub fn may_be_left_behind(&self) -> bool {
+        matches!(&self.role, Role::Candidate(it) if it.may_be_left_behind(&self.cx))
+    }
+
     /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.
     pub fn skips(&self) -> u64 {
         match &self.role {
