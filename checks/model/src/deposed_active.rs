@@ -7,13 +7,16 @@
 //! All that is in a log is committed, and an activation is one step from its fences to its publishing.
 //! The main model has those in detail. A real activation gives up after seconds, so it spans no restore.
 
+mod late_swaps;
 mod state;
+mod steps;
 
 use candor_replica::decisions::{Heard, Tally, claim, judge_with_votes, outdates};
 use candor_replica::{InstanceId, Member, NodeId, NotedCommit};
 use stateright::{Model, Property};
 
-use state::{Identity, Log, Record, Replica};
+pub use late_swaps::Answer;
+use state::{Identity, LateSwap, Log, Record, Replica};
 
 pub const NO_LOSS: &str = "no active serves without the saved mail";
 pub const GOES_ON: &str = "an epoch opens with the mail after both faults";
@@ -34,6 +37,8 @@ pub enum Mutation {
     NewFolderProvesWatch,
     IgnoresBrokenWatch,
     FeedsEmptiedCopyUnconfirmed,
+    PartialRefillLeavesNoMark,
+    AnyWriteProvesWatch,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +52,8 @@ pub struct DeposedActive {
     pub keeps_folder: bool,
     /// Two more nodes vote for any claim. They were down, and waived, at each earlier failover.
     pub has_five_nodes: bool,
+    /// One swap may get no answer, and land at any later time, also after the restore.
+    pub has_late_swap: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -55,6 +62,8 @@ pub struct World {
     record: Record,
     backup: Option<Record>,
     copies: [Replica; 3],
+    late_swap: Option<LateSwap>,
+    has_delayed_swap: bool,
     writes: u8,
     restarts: u8,
     feeds_unconfirmed: bool,
@@ -88,6 +97,11 @@ pub enum Step {
     /// An acker that counts echoes a probe. Reads can then be answered.
     Probe(usize, usize),
     SaveMail(usize, usize),
+    /// An empty copy gets only the start of the log.
+    FeedPartly(usize, usize),
+    /// The second has promised a later epoch, and tells the active so.
+    BeSuperseded(usize, usize),
+    LandLateSwap,
 }
 
 fn node(index: usize) -> NodeId {
@@ -104,7 +118,8 @@ impl World {
     }
 
     fn is_witness(&self, record: Record, index: usize) -> bool {
-        self.names_folder(record, index) && self.copies[index].log.epochs != 0
+        let log = self.copies[index].log;
+        self.names_folder(record, index) && log.epochs != 0 && !log.is_refilling
     }
 
     fn is_confirmed(&self, active: usize, newcomer: usize) -> bool {
@@ -234,6 +249,7 @@ impl DeposedActive {
         }
         let it = &mut world.copies[by];
         (it.log.epochs, it.log.has_mail, it.trusted) = (epochs | 1 << own.epoch, has_mail, true);
+        it.log.is_refilling = false;
         let published = Record {
             published: own.epoch,
             active: by as u8,
@@ -253,15 +269,15 @@ impl DeposedActive {
 
 impl Model for DeposedActive {
     type State = World;
-    type Action = Step;
+    type Action = (Step, Answer);
 
     /// The first epoch is published, with one acker or with two.
     fn init_states(&self) -> Vec<World> {
         let copy = Replica {
             log: Log {
                 epochs: 1 << 1,
-                has_mail: false,
                 marked_version: 1,
+                ..Log::default()
             },
             promised: 1,
             version: 1,
@@ -290,96 +306,21 @@ impl Model for DeposedActive {
         [false, true].map(world).into()
     }
 
-    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        use Step::*;
-        if world.is_mail_lost {
-            return;
-        }
-        steps.extend((!world.is_restored).then_some(world.backup.map_or(BackUp, |_| Restore)));
-        let may_save = !world.is_mail_saved && (world.backup.is_some() || world.is_restored);
-        let may_replace = !world.is_replaced && (world.is_mail_saved || self.replaces_before_mail);
-        // One claim straight after another only raises the numbers.
-        let may_claim = !world.has_just_claimed;
-        for by in COPIES {
-            steps.extend([Restart(by), StopCleanly(by)]);
-            steps.extend(may_claim.then_some(Claim(by)));
-            steps.extend(may_replace.then_some(ReplaceDisk(by)));
-            steps.extend(world.is_restored.then_some(Rewrite(by)));
-            let Some(own) = world.copies[by].own else {
-                continue;
-            };
-            for with in COPIES.into_iter().filter(|&it| it != by) {
-                steps.extend([Activate, ActivateWithAll, Probe].map(|it| it(by, with)));
-                steps.extend([Name, Drop, PutRecordBack].map(|it| it(by, with)));
-                steps.extend((!world.is_witness(own, with)).then_some(Feed(by, with)));
-                steps.extend(may_save.then_some(SaveMail(by, with)));
-            }
+    fn actions(&self, world: &World, actions: &mut Vec<(Step, Answer)>) {
+        let mut steps = Vec::new();
+        self.steps(world, &mut steps);
+        actions.extend(steps.iter().map(|&it| (it, Answer::Prompt)));
+        if self.has_late_swap && !world.has_delayed_swap {
+            actions.extend(steps.iter().map(|&it| (it, Answer::None)));
         }
     }
 
-    fn next_state(&self, world: &World, step: Step) -> Option<World> {
-        let mut next = *world;
-        (next.has_gone_on, next.has_gone_on_beside_new_folder) = (false, false);
-        let is_current = |it: &Record| *it == world.record;
-        match step {
-            Step::BackUp => next.backup = Some(world.record),
-            Step::Restore => {
-                (next.record, next.is_restored) = (next.backup.take()?, true);
-                next.has_just_claimed = false;
-                for it in &mut next.copies {
-                    it.is_watch_proven &= self.has(Mutation::IgnoresBrokenWatch);
-                }
-            }
-            Step::ReplaceDisk(index) => {
-                let it = &mut next.copies[index];
-                (it.log, next.is_replaced) = (Log::default(), true);
-                it.identity.folder = u8::from(!self.keeps_folder);
-                it.restart();
-            }
-            Step::Restart(by) | Step::StopCleanly(by) => {
-                if step == Step::StopCleanly(by) {
-                    let mut own = world.copies[by].published().filter(is_current)?;
-                    own.has_word_of_stop = true;
-                    self.write(&mut next, by, own);
-                }
-                next.copies[by].restart();
-                next.restarts += 1;
-            }
-            Step::Rewrite(by) => {
-                let own = world.copies[by].published().filter(is_current)?;
-                self.write(&mut next, by, own);
-            }
-            Step::Claim(by) => self.claim(&mut next, by)?,
-            Step::Activate(by, with) => self.activate(&mut next, &[by, with])?,
-            Step::ActivateWithAll(by, with) => {
-                self.activate(&mut next, &[by, with, third(by, with)])?;
-            }
-            Step::Feed(by, passive) => _ = next.feed(by, passive)?,
-            Step::Name(by, passive) => self.name(&mut next, by, passive)?,
-            Step::Drop(by, acker) => {
-                let mut own = next.feed(by, third(by, acker)).filter(is_current)?;
-                let staying = third(by, acker);
-                let is_named = own.members[staying] == Some(world.copies[staying].identity);
-                (own.ackers[staying] && is_named && own.ackers[acker]).then_some(())?;
-                own.ackers[acker] = false;
-                self.write(&mut next, by, own);
-            }
-            Step::PutRecordBack(by, acker) => {
-                let own = next.probe(by, acker)?;
-                (world.record.epoch <= own.epoch && world.record.version < own.version)
-                    .then(|| self.write(&mut next, by, own))?;
-            }
-            Step::Probe(by, acker) => _ = next.probe(by, acker)?,
-            Step::SaveMail(by, acker) => {
-                (next.copies[by].log.has_mail, next.is_mail_saved) = (true, true);
-                next.probe(by, acker)?;
-            }
+    fn next_state(&self, world: &World, (step, answer): (Step, Answer)) -> Option<World> {
+        let next = self.take_step(world, step)?;
+        match answer {
+            Answer::Prompt => Some(next),
+            Answer::None => next.with_swap_delayed(world, step),
         }
-        // Until the restore every watch is right, and a proven one only allows more.
-        for it in &mut next.copies {
-            it.is_watch_proven |= !next.is_restored;
-        }
-        (next.writes <= self.writes && next.restarts <= self.restarts).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -11,6 +11,7 @@ const MODEL: DeposedActive = DeposedActive {
     replaces_before_mail: false,
     keeps_folder: false,
     has_five_nodes: false,
+    has_late_swap: false,
     mutation: None,
 };
 
@@ -47,8 +48,30 @@ fn it_is_kept_if_the_emptied_folder_keeps_its_id() {
         ..MODEL
     };
     assert!(!loses_mail(model));
-    let mutation = Some(Mutation::FeedsEmptiedCopyUnconfirmed);
-    assert!(loses_mail(DeposedActive { mutation, ..model }));
+    for mutation in [
+        Mutation::FeedsEmptiedCopyUnconfirmed,
+        Mutation::PartialRefillLeavesNoMark,
+    ]
+    .map(Some)
+    {
+        assert!(loses_mail(DeposedActive { mutation, ..model }));
+    }
+}
+
+#[test]
+fn it_is_kept_if_a_swap_gets_no_answer_and_lands_late() {
+    let model = DeposedActive {
+        writes: 4,
+        has_late_swap: true,
+        ..MODEL
+    };
+    assert!(!loses_mail(model));
+    let mutation = Some(Mutation::AnyWriteProvesWatch);
+    assert!(loses_mail(DeposedActive {
+        mutation,
+        writes: 5,
+        ..model
+    }));
 }
 
 #[test]

@@ -32,6 +32,16 @@ pub(super) struct Log {
     pub epochs: u16,
     pub has_mail: bool,
     pub marked_version: u8,
+    /// It was empty, and has got only the first epoch so far.
+    pub is_refilling: bool,
+}
+
+/// A swap whose writer has had no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LateSwap {
+    pub writer: usize,
+    pub expected: Record,
+    pub new: Record,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -93,6 +103,10 @@ impl Replica {
             version: self.version.into(),
             trusted: self.trusted,
             runs: runs.collect(),
+            log_start: match self.log.is_refilling {
+                true => Standing::REFILLING,
+                false => Position::START,
+            },
             ..Standing::default()
         }
     }
