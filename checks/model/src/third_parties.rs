@@ -64,7 +64,7 @@ impl ThirdParties {
         coordinator.knows
             || told >= needed
             || (possible >= needed && self.has(Mutation::LinkIsEnough))
-            || (possible < needed && has_no_note)
+            || (possible == told && has_no_note)
     }
 }
 

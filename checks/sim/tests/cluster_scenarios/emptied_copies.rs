@@ -1,5 +1,6 @@
 //! A copy loses its files, but its data folder keeps the id that the record names.
 
+use candor_replica::{Assignment, CoordinatorRequest};
 use candor_store::Position;
 
 use super::*;
@@ -96,7 +97,7 @@ fn a_copy_that_is_only_partly_refilled_is_no_witness_either() {
 #[test]
 fn nor_is_one_whose_refilling_broke_off_during_an_activation() {
     for old_restarts in [false, true] {
-        scenario(|cluster, [old, holder, emptied]| {
+        needs(Sabotage::NoRefillMark, |cluster, [old, holder, emptied]| {
             cluster.set_load(false);
             super::damage::deliver_long(cluster, super::damage::COLD..super::damage::COLD + 1);
             cluster.back_up_coordinator();
@@ -135,4 +136,40 @@ fn nor_is_one_whose_refilling_broke_off_during_an_activation() {
             assert_delivers_within(cluster, old, 8 * SECOND);
         });
     }
+}
+
+/// A proxy holds one of the first active's swaps back, until the coordinator has forgotten its successor.
+#[test]
+fn a_swap_that_lands_late_does_not_let_a_stale_copy_go_on_with_an_emptied_one() {
+    needs(
+        Sabotage::AnyWriteProvesWatch,
+        |cluster, [emptied, holder, stale]| {
+            cluster.kill(holder);
+            assert!(cluster.run_until(5 * SECOND, |it| it.assignment().ackers == [stale]));
+            cluster.run_for(SECOND);
+            cluster.back_up_coordinator();
+            let expected = cluster.assignment().clone();
+            let new = Assignment {
+                version: expected.version + 1,
+                ..expected.clone()
+            };
+            cluster.isolate(stale);
+            cluster.cut_off_coordinator(stale);
+            cluster.start(holder);
+            cluster.run_for(3 * SECOND);
+            cluster.switch_over(holder);
+            cluster.run_for(3 * SECOND);
+            assert_delivers_within(cluster, holder, SECOND);
+            cluster.kill(holder);
+            cluster.wipe_disk(emptied);
+            cluster.restore_coordinator();
+            cluster.reconnect_coordinator();
+            cluster.heal_network();
+            cluster.run_for(SECOND);
+            cluster.land_swap(CoordinatorRequest::Swap { expected, new });
+            cluster.start(emptied);
+            cluster.run_for(5 * SECOND);
+            assert_nothing_is_answered(cluster, stale);
+        },
+    );
 }

@@ -214,7 +214,8 @@ fn the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze() {
         cluster.back_up_disk(acker);
         cluster.pause(third);
         assert_delivers_within(cluster, active, PROMPT);
-        cluster.kill(third);
+        NODES.into_iter().for_each(|node| cluster.kill(node));
+        cluster.start(third);
         assert_waits_for_lost_log(cluster, [active, acker]);
         bring_back(cluster, [active, acker]);
     });

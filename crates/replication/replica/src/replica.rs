@@ -112,7 +112,9 @@ impl Replica {
                 self.role.coordinator_answered(cx, answer);
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
-            Input::Watched(record) => cx.take_watched(record),
+            Input::Watched(record) => {
+                cx.take_watched(record, matches!(self.role, Role::Passive(_)))
+            }
             Input::NotRestored(word) => cx.take_operators_word(word),
             Input::Voters(voters) => cx.quorum.voters.merge(&voters),
             Input::Vote(node, vote) => cx.take_vote(node, vote),

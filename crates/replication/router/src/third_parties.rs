@@ -13,7 +13,7 @@ use crate::{Links, PendingCall, Route};
 /// A party that has not answered by then has failed. A silent link and a call to the coordinator end sooner.
 pub const THIRD_PARTY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Nodes are asked first, so that a healthy cluster's changes do not fill the coordinator.
-const HEAD_START_OF_NODES: Duration = Duration::from_millis(15);
+const HEAD_START_OF_NODES: Duration = Duration::from_millis(7);
 /// While a copy is out, the coordinator is asked first, since its note outlasts a crash of all nodes.
 const HEAD_START_OF_COORDINATOR: Duration = Duration::from_millis(250);
 const MAX_NODES_ASKED: usize = 5;
@@ -43,17 +43,13 @@ impl Route {
         let others = (links.nodes.iter().copied()).filter(|it| ![self.me, active].contains(it));
         let mut nodes = Vec::from_iter(others.filter(|&it| (links.is_up)(it)));
         nodes.sort_by_cached_key(|it| ((links.is_suspect)(*it), !self.copies.contains(it)));
-        nodes.truncate(if nodes.len() < missing {
-            0
-        } else {
-            MAX_NODES_ASKED
-        });
+        nodes.truncate(MAX_NODES_ASKED);
 
         let is_copy_out = self.assignment().is_some_and(|it| it.ackers.len() < 2)
             || !self.copies.iter().all(|&it| (links.is_up)(it));
         let needs_suspect = nodes.iter().take(missing).any(|&it| (links.is_suspect)(it));
         let mut awaited = Vec::from_iter(nodes.into_iter().map(Party::Node));
-        let (place, first_round, head_start) = match is_copy_out || awaited.is_empty() {
+        let (place, first_round, head_start) = match is_copy_out || awaited.len() < missing {
             true => (0, 1, HEAD_START_OF_COORDINATOR),
             false => (
                 missing,
@@ -97,10 +93,8 @@ impl ThirdParties {
         Vec::new()
     }
 
-    /// Enough have heard, or too few are left who could.
+    /// Enough have heard, or all that can. A node that has failed may be a holder, so one other may do.
     pub fn may_reply(&self) -> bool {
-        let left = || self.awaited.iter().chain(&self.second_round);
-        self.missing == 0
-            || (left().count() < self.missing && !left().any(|it| *it == Party::Coordinator))
+        self.missing == 0 || (self.awaited.is_empty() && self.second_round.is_empty())
     }
 }

@@ -93,6 +93,10 @@ pub enum Sabotage {
     BelieveRestore,
     /// An active moves copies alone, though its watch on the coordinator has broken.
     IgnoreBrokenWatch,
+    /// A passive takes a write of its former leader for a sign of life, though it may have been held back.
+    AnyWriteProvesWatch,
+    /// A copy that is partly refilled passes for one that was never emptied.
+    NoRefillMark,
     /// No copy asks the other nodes what they remember of the coordinator's record.
     NoNodeVouches,
     /// A move finishes as soon as its new copy is trusted.

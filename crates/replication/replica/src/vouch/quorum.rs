@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_store::Epoch;
+use candor_store::sabotage::Sabotage;
 use serde::{Deserialize, Serialize};
 
 use super::{Seen, Tally};
@@ -128,11 +129,13 @@ impl Context {
         self.coordinator.watched.map(|it| it.watch)
     }
 
-    /// A change that the watch shows is a sign of life of its writer. The first record may be old.
-    pub fn take_watched(&mut self, shown: Watched) {
+    /// A change that the watch shows is a sign of life of its writer, if this copy still `follows` that.
+    /// Otherwise it may be a swap that was held back for long. The first record may be old too.
+    pub fn take_watched(&mut self, shown: Watched, follows: bool) {
         let last = self.coordinator.watched.replace(shown);
         let known = self.coordinator.known.as_ref();
-        if last.is_some_and(|it| it.watch == shown.watch && it.version < shown.version)
+        if (follows || Sabotage::AnyWriteProvesWatch.is_on())
+            && last.is_some_and(|it| it.watch == shown.watch && it.version < shown.version)
             && (shown.serving)
                 .is_some_and(|it| it.0 != self.me && self.has_promised(shown.epoch, it))
             && known.is_some_and(|it| it.names_folder(self.me, self.folder))

@@ -3,12 +3,13 @@
 //! Without it, such a copy would equal one that was merely away since, and so has forgotten nothing.
 
 use super::Store;
+use crate::sabotage::Sabotage;
 use crate::{Epoch, Position};
 
 impl Store {
     /// Its log has yet to reach the epoch of the leader that began to fill it. That outlasts a restart.
     pub fn is_refilling(&self) -> bool {
-        self.end().last.epoch < self.checkpoints.refill_goal
+        self.end().last.epoch < self.checkpoints.refill_goal && !Sabotage::NoRefillMark.is_on()
     }
 
     /// Call it before taking a seed, or records of earlier epochs, from the leader of `epoch`.
