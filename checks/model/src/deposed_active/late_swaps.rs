@@ -14,7 +14,13 @@ impl World {
     pub(super) fn with_swap_delayed(mut self, before: &Self, step: Step) -> Option<Self> {
         use Step::*;
         let writer = match step {
-            Claim(by) | Rewrite(by) | Name(by, _) | Drop(by, _) | PutRecordBack(by, _) => {
+            Drop(by, acker) => {
+                // The acker has stopped counting, whatever becomes of the swap.
+                self.copies[by] = before.copies[by];
+                self.copies[by].own.as_mut()?.ackers[acker] = false;
+                by
+            }
+            Claim(by) | Rewrite(by) | Name(by, _) | PutRecordBack(by, _) => {
                 self.copies[by] = before.copies[by];
                 by
             }

@@ -79,12 +79,11 @@ impl DeposedActive {
             }
             Step::Feed(by, passive) => _ = next.feed(by, passive)?,
             Step::FeedPartly(by, passive) => {
-                next.feed(by, passive)?;
-                let is_marked = !self.has(Mutation::PartialRefillLeavesNoMark);
+                next.feed(by, passive).filter(|it| it.epoch > 1)?;
                 next.copies[passive].log = Log {
                     epochs: 1 << 1,
                     marked_version: 1,
-                    is_refilling: is_marked && world.copies[by].promised > 1,
+                    is_refilling: !self.has(Mutation::PartialRefillLeavesNoMark),
                     ..Log::default()
                 };
                 next.copies[passive].restart();

@@ -45,7 +45,9 @@ pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
     };
     let ends = Vec::from_iter(heard.values().filter_map(end));
     let stopped_earlier = heard.iter().filter(|&(&node, its)| {
-        record.names_folder(node, its.folder) && (Epoch(1)..stop.epoch).contains(&its.log_end().0)
+        record.names_folder(node, its.folder)
+            && !its.lacks_past()
+            && (Epoch(1)..stop.epoch).contains(&its.log_end().0)
     });
     ends.len() + stopped_earlier.count() >= 2 && ends.iter().any(|&end| end >= stop.position)
 }
