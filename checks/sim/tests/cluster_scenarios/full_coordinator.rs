@@ -1,12 +1,14 @@
 //! The coordinator answers reads and takes no writes. That must be no worse than its death.
 
-use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario};
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
 
 #[test]
 fn a_passive_that_was_away_counts_again_while_the_coordinator_is_full() {
     scenario(|cluster, [active, away, dying]| {
         cluster.fill_coordinator();
         cluster.pause(away);
+        // It is the last third party, so replies wait for it until its link ends.
+        assert_delivers_within(cluster, active, SECOND + PROMPT);
         assert_mail_flows(cluster, active, 5 * SECOND);
         cluster.resume(away);
         cluster.run_for(2 * SECOND);
