@@ -38,6 +38,7 @@ class UnseenRestore(Upsets, Moves, FaultCase):
         self.note("etcd goes back")
         self.etcd.put_files_back(backup)
         self.etcd.write_as_another_user(MASKING_WRITES)
+        self.etcd.hide_restore()
 
     def test_replaced_copies_serve_nothing_old_while_those_who_know_are_down(self):
         for _ in range(ROUNDS):
