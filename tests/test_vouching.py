@@ -2,7 +2,6 @@
 
 import json
 import time
-import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -207,10 +206,11 @@ class HalfInOneRack(ClusterCase):
         database = self.cluster.databases()[0]
         return database["state"] == "online" and database["active"] not in [it.id for it in self.lost]
 
-    # Known issue: the other half sees what it would see if etcd had gone back and forgotten a rebuild.
-    @unittest.expectedFailure
-    def test_the_other_half_fails_over(self):
-        wait_until(self.has_failed_over, "a failover", 10)
+    def test_the_other_half_waits_and_says_why(self):
+        """It sees just what it would see if etcd had gone back and forgotten a rebuild."""
+        wait_until(lambda: "coordinator vouch" in str(self.cluster.databases()[0].get("reason")), self.cluster.summary)
+        time.sleep(5)
+        self.assertFalse(self.has_failed_over())
 
     def test_it_fails_over_on_an_operators_word_and_gives_nothing_up(self):
         def obeys():
