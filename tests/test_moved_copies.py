@@ -225,6 +225,20 @@ class MovedCopies(Moves, ClusterCase):
         time.sleep(SETTLE_SECONDS)
         self.assertEqual([self.has_files(node) for node in copies], [True] * 3)
 
+        # Putting the record right looks like etcd forgetting three moves, so the old copies wait.
+        self.etcd.ask("put", key, value)
+        time.sleep(SETTLE_SECONDS)
+        self.assertNotEqual(self.cluster.databases()[0]["state"], "online")
+        # The manual's cure.
+        for node in copies:
+            node.kill()
+            for name in ("placements/db0", "memory-a", "memory-b"):
+                (node.data / name).unlink(missing_ok=True)
+        self.etcd.ask("del", key)
+        for node in self.cluster.nodes:
+            node.start()
+        self.assert_has_the_mail()
+
     def test_first_nodes_with_new_disks_make_no_empty_database_after_a_wipe(self):
         old, new = self.start_with_mail(nodes=6), self.strangers()
         for leaving, joining in zip(old, new):
