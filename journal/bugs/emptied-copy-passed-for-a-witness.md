@@ -18,7 +18,12 @@ The model feeds a log in one step, and so could not show that. An active that se
 
 **Cost.** That seed, and one more round trip before it. With the third copy down, it is not fed while etcd is down either. If the remaining node has restarted too, the database waits for the third copy or for `coordinator vouch`.
 
-**Left.** A copy that kept part of its log equals an old disk. So does one that got only a part, from an active that lacked pages or had yet to commit in its epoch.
+**A second miss.** An active that is not published yet, or lacks pages, still sends the log from its start, and an empty candidate fetches it so. A copy that got only a part equalled an old disk.
+So an empty copy now saves its leader's epoch in its root, before it takes an earlier epoch's records or a seed (`store::refilling`). Until its log has reached that epoch, it is treated like an empty one wherever a witness is needed.
+That costs one checkpoint of an empty copy. Older builds pass over the mark, in the root and in a standing, so it needs no level.
+`nor_is_one_whose_refilling_broke_off_during_an_activation` fails without it, and so does the model, which now feeds a log in part too.
+
+**Left.** A copy that kept part of its log equals an old disk.
 
 **Tests.** `test_forgotten_failovers.AmongThree`. The model's `it_is_kept_if_the_emptied_folder_keeps_its_id`. The simulator's `emptied_copies`, which forked the log before.
 The simulator now always shows the watch among three nodes.

@@ -11,4 +11,4 @@ nodes, such as a clone's, made all three nodes of a database delete it, though n
 **Fix.** The node also asks the record's active, which must serve in that epoch, have an acker, lack no page, and not be feeding
 the asker. A record that has never moved a copy dismisses none of the layout's.
 
-**Left.** The node still saves a wrong record's placement, and its database may then wait for nodes that never had it.
+**Left.** The node still saves a wrong record's placement, and its database may then wait for nodes that never had it. [That wait must stay](../waits-that-must-stay.md).

@@ -12,5 +12,5 @@ Found by reading, on the day that [the nodes began to vouch for etcd](../the-nod
 **Tests.** `test_two_new_disks_do_not_vouch_for_each_other` and `test_vouching.Renewed` failed before. The last row was found by reading: the unit test of the files had asserted that step back,
 and is now `one_damaged_file_loses_nothing_and_is_the_first_to_be_overwritten`. The model replaces one disk and has no change of members, so it could find none of these.
 
-**Open.** Four nodes in three racks, and the rack with two is lost while the connections to etcd break. 633bdd2 failed over in 0.2 s. Now the databases wait for `candor coordinator vouch`
+**[A wait that stays](../waits-that-must-stay.md).** Four nodes in three racks, and the rack with two is lost while the connections to etcd break. 633bdd2 failed over in 0.2 s. Now the databases wait for `candor coordinator vouch`
 (`test_vouching.HalfInOneRack`). A fixed tie-break, for the half outside the largest rack, would end that. But it cannot stand beside the tie-break by an unbroken watch: each half could then have one. Not built.

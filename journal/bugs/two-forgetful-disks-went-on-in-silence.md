@@ -22,7 +22,28 @@ The mail itself is gone, since no bytes of it are left.
 
 Most of that is the 10 ms between a node's notes, which bounds how fast it fills etcd. With three ackers up, nothing waits.
 
-**Left.** Mail needs no etcd. So a reply waits 250 ms at most, and after a failure none waits for 5 s. The built-in coordinator is not waited for, since it lies on a node's own disk.
-Nor is a third copy that is up and an acker, but has yet to get the last 25 ms. The tester of this fix showed that a frozen node counts as up for 0.7 to 1.5 s, and lost a message in that time. Closing that takes waiting for the third copy or the note, which has not been tried.
+## The rest
 
-**Test.** `test_etcd_knows_of_each_message_that_was_confirmed_without_the_third`. The simulator's nodes make only the regular notes.
+The tester of that fix lost a message all the same: a frozen node counts as up for about a second. Nor was there a note if etcd was slow, down or built in, or if the third copy merely lagged.
+
+**Cause.** The rule guessed from links and from the record whether a third party knew. Only an answer shows that.
+
+**Fix** (`router::third_parties`). A node that has a copy confirms a change once three nodes know its position, or the coordinator does. A node keeps what it is told in memory, with
+[what it has confirmed itself](../what-the-nodes-confirmed.md). Nodes are told first, and the coordinator too after 7 ms. While a copy is out the coordinator comes first, and nodes after 250 ms.
+The reply goes without them only when each has failed. A party that has failed is told again until it answers, and no reply waits for it meanwhile.
+Below level 5 a node is only asked for an echo, which shows that it runs and so is about to get the log.
+
+| Option | Verdict |
+|---|---|
+| Wait until the third copy has synced the commit, or etcd has a note | It would outlast a crash of all three nodes. But the standby gets its log every 25 ms, so nearly each change would write to etcd, or wait for the slowest disk. Not built |
+| Stop waiting once too few nodes are left to make three | The model broke it: the node that has failed may be the holder, and then the one that is left would have done |
+| **Tell the nodes, and the coordinator if they are late** | Built |
+
+**Cost.** One more round trip between nodes for a change that comes through a node with a copy: among three nodes, each one. Replies share their messages.
+If a node freezes while etcd takes no notes, replies wait once for about a second (0.94 s in the simulator), until its link ends. If etcd hangs while a node is down, they wait once for up to 1.5 s.
+
+**Left.** With no third party up, [no design can tell](../what-no-design-keeps.md). And a node's memory ends with its process. So the loss is still silent if that node crashes or is cut off too,
+before the third copy has the commit or etcd has a regular note.
+
+**Tests.** `test_etcd_knows_of_each_message_that_was_confirmed_without_the_third`, `test_etcd_knows_of_mail_just_after_the_third_has_frozen` and
+`test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks`. The model `third_parties`. The last two scenarios of the simulator's `two_liars`.
