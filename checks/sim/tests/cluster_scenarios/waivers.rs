@@ -137,7 +137,7 @@ fn forget_a_vouched_failover(cluster: &mut Cluster, [old, one, other]: [NodeId; 
 }
 
 fn forget_a_vouched_rebuild(cluster: &mut Cluster, [active, one, _]: [NodeId; 3]) {
-    forget_a_vouched_step(cluster, [active, NEW], |it| _ = it.begin_move(one, NEW));
+    forget_a_vouched_step(cluster, [active, NEW], |it| it.begin_move(one, NEW));
     cluster.run_for(10 * SECOND);
     assert_nothing_is_answered(cluster, one);
 }
