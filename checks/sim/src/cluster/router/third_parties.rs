@@ -48,7 +48,8 @@ impl Cluster {
         match (result, parties.filter(|_| must_tell)) {
             (Ok(reply), Some(parties)) => {
                 let (attempt, first) = (pending.attempt, parties.first_round());
-                self.tell_holder(attempt, parties.head_start, Telling::Late);
+                let head_start = parties.head_start.div_f64(self.nodes[node].clock.rate);
+                self.tell_holder(attempt, head_start, Telling::Late);
                 let held = HeldReply {
                     pending,
                     reply,
@@ -103,7 +104,10 @@ impl Cluster {
                         let news = Telling::Commit(Lsn { epoch, position });
                         self.tell(peer, delay, Local::Routing(Routing::Telling(attempt, news)));
                     }
-                    (THIRD_PARTY_TIMEOUT, false)
+                    (
+                        THIRD_PARTY_TIMEOUT.div_f64(self.nodes[node].clock.rate),
+                        false,
+                    )
                 }
                 Party::Coordinator => {
                     let store = self.nodes[node].replica().map(|it| it.store());
