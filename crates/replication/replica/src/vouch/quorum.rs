@@ -7,9 +7,10 @@ use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
 use serde::{Deserialize, Serialize};
 
+use super::rule::COPIES;
 use super::{Seen, Tally};
 use crate::context::Context;
-use crate::{Action, Assignment, InstanceId, NodeId};
+use crate::{Action, Assignment, DataFolderId, InstanceId, NodeId};
 
 const POLL_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A node that is up, but has owed a vote for this long, is not counted on for a quorum.
@@ -38,6 +39,7 @@ pub struct Watched {
     epoch: Epoch,
     version: u64,
     serving: Option<(NodeId, InstanceId)>,
+    named_folders: [Option<(NodeId, DataFolderId)>; COPIES],
 }
 
 impl Watched {
@@ -47,6 +49,10 @@ impl Watched {
             epoch: record.epoch,
             version: record.version,
             serving: record.serving().map(|node| (node, record.claimant)),
+            named_folders: std::array::from_fn(|place| {
+                let node = *record.copies.get(place)?;
+                Some((node, record.members.get(&node)?.folder))
+            }),
         }
     }
 
@@ -133,12 +139,11 @@ impl Context {
     /// Otherwise it may be a swap that was held back for long. The first record may be old too.
     pub fn take_watched(&mut self, shown: Watched, follows: bool) {
         let last = self.coordinator.watched.replace(shown);
-        let known = self.coordinator.known.as_ref();
         if (follows || Sabotage::AnyWriteProvesWatch.is_on())
             && last.is_some_and(|it| it.watch == shown.watch && it.version < shown.version)
             && (shown.serving)
                 .is_some_and(|it| it.0 != self.me && self.has_promised(shown.epoch, it))
-            && known.is_some_and(|it| it.names_folder(self.me, self.folder))
+            && shown.named_folders.contains(&Some((self.me, self.folder)))
             && self.store.end().last.epoch > Epoch(0)
             && !self.store.is_refilling()
         {
