@@ -14,4 +14,4 @@ The swap landed in it. The stale passive failed over with the emptied copy, with
 **A needless wait beside it.** The write that first named a passive's folder did not count for that passive, which went by the record that it had last read. The simulator showed that once its watch was as prompt as a real one.
 It now goes by the record that the watch shows. The test is `it_waits_if_the_backup_is_from_before_a_passive_first_became_an_acker`.
 
-**Tests.** `a_swap_that_lands_late_does_not_let_a_stale_copy_go_on_with_an_emptied_one`, and the model's `it_is_kept_if_a_swap_gets_no_answer_and_lands_late`. Both also run without the rule, and lose the mail.
+**Tests.** `a_swap_that_lands_late_does_not_let_a_stale_copy_go_on_with_an_emptied_one`, and the model's `a_late_swap_is_no_sign_of_life`. Both also run without the rule, and lose the mail.

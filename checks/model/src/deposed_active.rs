@@ -52,8 +52,8 @@ pub struct DeposedActive {
     pub keeps_folder: bool,
     /// Two more nodes vote for any claim. They were down, and waived, at each earlier failover.
     pub has_five_nodes: bool,
-    /// One swap may get no answer, and land at any later time, also after the restore.
-    pub has_late_swap: bool,
+    /// One of so many first writes may get no answer, and land at any later time, also after the restore.
+    pub late_swap_among: u8,
     pub mutation: Option<Mutation>,
 }
 
@@ -310,7 +310,7 @@ impl Model for DeposedActive {
         let mut steps = Vec::new();
         self.steps(world, &mut steps);
         actions.extend(steps.iter().map(|&it| (it, Answer::Prompt)));
-        if self.has_late_swap && !world.has_delayed_swap {
+        if world.writes < self.late_swap_among && !world.has_delayed_swap {
             actions.extend(steps.iter().map(|&it| (it, Answer::None)));
         }
     }
@@ -318,6 +318,14 @@ impl Model for DeposedActive {
     fn next_state(&self, world: &World, (step, answer): (Step, Answer)) -> Option<World> {
         let next = self.take_step(world, step)?;
         match answer {
+            // Other searches have the runs in which no swap is late.
+            Answer::Prompt
+                if next.writes > world.writes
+                    && next.writes == self.late_swap_among
+                    && !next.has_delayed_swap =>
+            {
+                None
+            }
             Answer::Prompt => Some(next),
             Answer::None => next.with_swap_delayed(world, step),
         }

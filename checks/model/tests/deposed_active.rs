@@ -11,7 +11,7 @@ const MODEL: DeposedActive = DeposedActive {
     replaces_before_mail: false,
     keeps_folder: false,
     has_five_nodes: false,
-    has_late_swap: false,
+    late_swap_among: 0,
     mutation: None,
 };
 
@@ -60,18 +60,22 @@ fn it_is_kept_if_the_emptied_folder_keeps_its_id() {
 
 #[test]
 fn it_is_kept_if_a_swap_gets_no_answer_and_lands_late() {
-    let model = DeposedActive {
+    assert!(!loses_mail(DeposedActive {
         writes: 4,
-        has_late_swap: true,
+        late_swap_among: 4,
+        ..MODEL
+    }));
+}
+
+#[test]
+fn a_late_swap_is_no_sign_of_life() {
+    let model = DeposedActive {
+        late_swap_among: 1,
         ..MODEL
     };
     assert!(!loses_mail(model));
     let mutation = Some(Mutation::AnyWriteProvesWatch);
-    assert!(loses_mail(DeposedActive {
-        mutation,
-        writes: 5,
-        ..model
-    }));
+    assert!(loses_mail(DeposedActive { mutation, ..model }));
 }
 
 #[test]

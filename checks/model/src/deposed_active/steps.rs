@@ -32,7 +32,7 @@ impl DeposedActive {
                         .then_some(FeedPartly(by, with)),
                 );
                 steps.extend(
-                    (self.has_late_swap && world.copies[with].promised > own.epoch)
+                    (self.late_swap_among > 0 && world.copies[with].promised > own.epoch)
                         .then_some(BeSuperseded(by, with)),
                 );
                 steps.extend(may_save.then_some(SaveMail(by, with)));
