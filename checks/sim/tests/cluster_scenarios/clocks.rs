@@ -1,9 +1,8 @@
 //! Clocks decide when things are tried, and never what is true.
 
-use candor_sim::cluster::{NODES, Path};
+use candor_sim::cluster::{Cluster, NODES, Path};
 
-use crate::{SECOND, assert_delivers_within, assert_mail_flows};
-use crate::{assert_nothing_is_answered, scenario};
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
 
 const DAY_SECONDS: u32 = 24 * 60 * 60;
 
@@ -40,6 +39,15 @@ fn a_deposed_active_whose_clock_stands_almost_still_answers_nothing() {
         cluster.kill(one);
         cluster.kill(other);
         assert!(cluster.replica(active).serving().is_some());
-        assert_nothing_is_answered(cluster, active);
+        cluster.run_for(PROMPT);
+        // The reply to a commit from before the cut may still wait for a third party.
+        let answers = |it: &Cluster| {
+            it.count(Path::ChangeAcknowledged)
+                + it.held_replies(active)
+                + it.count(Path::ReadAnswered)
+        };
+        let before = answers(cluster);
+        assert_eq!(cluster.deliver(active), None);
+        assert_eq!(answers(cluster), before);
     });
 }

@@ -28,6 +28,11 @@ pub(in crate::cluster) enum Telling {
 }
 
 impl Cluster {
+    /// Changes that an active has answered, and whose clients have yet to hear so from this node.
+    pub fn held_replies(&self, node: NodeId) -> u64 {
+        (self.nodes[node].process.as_ref()).map_or(0, |it| it.router.held.len() as u64)
+    }
+
     pub(super) fn reply_once_witnessed(
         &mut self,
         node: NodeId,
