@@ -90,6 +90,7 @@ pub struct PendingCall {
     may_have_run: bool,
     confirmations: u32,
     way: Way,
+    ways_tried: usize,
     /// The route's active at the latest sending.
     believed: NodeId,
     pause: Duration,
@@ -157,6 +158,7 @@ impl Route {
             may_have_run: false,
             confirmations: 0,
             way: Way::direct(self.active()),
+            ways_tried: 0,
             believed: self.active(),
             pause: FIRST_RETRY_PAUSE,
             deadline: now + CALL_TIMEOUT,
@@ -192,11 +194,13 @@ impl Route {
                 self.retry(call, Way::direct(self.active()))
             }
             (Event::Timer, &State::Pausing { until, hint }) if now >= until => {
+                call.ways_tried += 1;
                 let surroundings = Surroundings {
                     me: self.me,
                     nodes: links.nodes,
                     copies: &self.copies,
                     recorded: self.recorded_active(),
+                    tries: call.ways_tried,
                     is_up: links.is_up,
                     is_shunned: &|node| {
                         call.pause < SHUN_SUSPECTS_BELOW_PAUSE && (links.is_suspect)(node)

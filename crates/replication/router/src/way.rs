@@ -5,6 +5,9 @@
 
 use candor_replica::NodeId;
 
+/// The copies within reach may be cut off from the active too. So one in so many tries goes through another node.
+const TRIES_PER_DETOUR: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Way {
     pub to: NodeId,
@@ -24,6 +27,8 @@ pub(crate) struct Surroundings<'a, Up: Fn(NodeId) -> bool> {
     pub copies: &'a [NodeId],
     /// The active, by the coordinator's record.
     pub recorded: Option<NodeId>,
+    /// How many ways this call has tried.
+    pub tries: usize,
     pub is_up: Up,
     /// Not to be tried, unless as the active that a copy has named.
     pub is_shunned: &'a dyn Fn(NodeId) -> bool,
@@ -52,6 +57,16 @@ impl<Up: Fn(NodeId) -> bool> Surroundings<'_, Up> {
         {
             let through = Some(through);
             return Way { to, through };
+        }
+        if self.tries.is_multiple_of(TRIES_PER_DETOUR)
+            && let Some(to) = self.recorded.filter(|&active| !(self.is_up)(active))
+        {
+            let others = in_turn(self.nodes, Some(self.me)).filter(is_peer_up);
+            let others = Vec::from_iter(others.filter(|it| !self.copies.contains(it)));
+            if let Some(turn) = (self.tries / TRIES_PER_DETOUR).checked_rem(others.len()) {
+                let through = Some(others[turn]);
+                return Way { to, through };
+            }
         }
         // After a failed relay, go on from the messenger, or it would be asked for ever.
         let after = last.through.unwrap_or(last.to);
@@ -89,6 +104,7 @@ mod tests {
             nodes: &NODES,
             copies: &NODES[..3],
             recorded: Some(NodeId(1)),
+            tries: 1,
             is_up: |node: NodeId| node.0 == 3 || up.contains(&node.0),
             is_shunned: &|node| Some(node.0) == suspect,
         };
@@ -128,6 +144,27 @@ mod tests {
         assert_eq!(next(&[4, 5], direct(1), None), relayed(1, 4));
         assert_eq!(next(&[4, 5], relayed(1, 4), None), relayed(1, 5));
         assert_eq!(next(&[4, 5], relayed(1, 5), None), relayed(1, 4));
+    }
+
+    #[test]
+    fn other_nodes_relay_too_if_the_copies_within_reach_know_of_no_active() {
+        let mut last = direct(1);
+        let ways = Vec::from_iter((1..=2 * TRIES_PER_DETOUR).map(|tries| {
+            let surroundings = Surroundings {
+                me: NodeId(3),
+                nodes: &NODES,
+                copies: &NODES[..3],
+                recorded: Some(NodeId(1)),
+                tries,
+                is_up: |node| node != NodeId(1),
+                is_shunned: &|_| false,
+            };
+            last = surroundings.next_way(last, None);
+            last
+        }));
+        for way in [direct(2), direct(3), relayed(1, 4), relayed(1, 5)] {
+            assert!(ways.contains(&way), "{ways:?}");
+        }
     }
 
     #[test]
