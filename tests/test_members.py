@@ -208,6 +208,14 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
 class Tokens(Fleet, Moves, ClusterCase):
     uses_etcd = True
 
+    def test_the_doctor_does_not_miss_a_removed_node(self):
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (removed,), config = self.strangers(), self.active().entry["config"]
+        self.succeed("node drain", removed.id, "--wait")
+        self.succeed("node remove", removed.id)
+        wait_until(lambda: not removed.answers(), "it to stop")
+        self.assertIn("all 2 peers take connections", candor("doctor", "--config", config).stdout)
+
     def test_a_removed_nodes_admin_token_opens_nothing(self):
         self.start(nodes=4, databases=1, users=1).wait_healthy()
         (removed,) = self.strangers()

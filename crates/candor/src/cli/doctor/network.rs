@@ -31,7 +31,11 @@ pub async fn archive(url: &str) -> Verdict {
 }
 
 pub async fn peers(config: &Config) -> Verdict {
-    let others = (config.cluster.members.iter()).filter(|(id, _)| **id != config.node);
+    // A removed node's entry stays in the configs.
+    let orders = async { connect(config).ok()?.orders().await.ok() }.await;
+    let removed = orders.unwrap_or_default().members.removed;
+    let others = (config.cluster.members.iter())
+        .filter(|(id, _)| **id != config.node && !removed.contains(id));
     let probes = others.map(async |(id, member)| {
         let destination = Destination::new(member.peer.clone());
         let cause = match timeout(CONNECT_TIMEOUT, destination.connect()).await {
