@@ -44,7 +44,11 @@ pub(crate) async fn recheck_coordinator(host: Host) {
 /// A process that is not admitted must write nothing.
 pub(crate) async fn look_for_restores(host: Host) {
     host.0.roster.await_admission().await;
-    host.0.coordinator.keep_looking_for_restores().await;
+    let coordinator = &host.0.coordinator;
+    tokio::join!(
+        coordinator.keep_looking_for_restores(),
+        coordinator.keep_stamping(host.me())
+    );
 }
 
 /// With these notes, even three disks that roll back together are noticed, but for the last seconds.

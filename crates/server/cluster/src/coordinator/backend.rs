@@ -61,8 +61,8 @@ pub type Values = Vec<Option<Bytes>>;
 #[derive(Clone, Copy)]
 pub struct Progress {
     pub revision: u64,
-    /// Read afterwards, from a member that has reached that revision.
-    pub raft_index: u64,
+    /// Read afterwards, from a member that has reached that revision. Some releases tell only root.
+    pub raft_index: Option<u64>,
     /// Rises with each election, and so with each outage of the whole of etcd.
     pub raft_term: u64,
 }

@@ -1,14 +1,14 @@
 //! What a node asks of the coordinator, whichever kind it is.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, ConnectionCount, Swap, Transaction, Values};
@@ -42,6 +42,9 @@ struct Shared {
     health: Mutex<Health>,
     warnings: Mutex<Warnings>,
     sighting: Mutex<Option<Sighting>>,
+    stamping_node: OnceLock<NodeId>,
+    /// A change has been seen that this node's stamp does not cover yet.
+    news: Notify,
     watch_began: watch::Sender<()>,
     watch_doubted: watch::Sender<()>,
     orders: watch::Sender<Orders>,
@@ -64,6 +67,8 @@ impl Coordinator {
             health: Mutex::default(),
             warnings: Mutex::default(),
             sighting: Mutex::default(),
+            stamping_node: OnceLock::new(),
+            news: Notify::new(),
             watch_began: watch::Sender::new(()),
             watch_doubted: watch::Sender::new(()),
             orders: watch::Sender::default(),
@@ -267,6 +272,7 @@ impl Coordinator {
 
     pub(super) fn note_orders(&self, orders: Orders) {
         self.0.layout.added.learn(&orders.members.added_databases);
+        self.0.news.notify_one();
         self.0.has_seen_orders.store(true, Ordering::Release);
         (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
@@ -317,6 +323,14 @@ impl Coordinator {
 
     pub(super) fn sighting(&self) -> &Mutex<Option<Sighting>> {
         &self.0.sighting
+    }
+
+    pub(super) fn stamping_node(&self) -> &OnceLock<NodeId> {
+        &self.0.stamping_node
+    }
+
+    pub(super) fn news(&self) -> &Notify {
+        &self.0.news
     }
 
     pub(super) fn keys(&self) -> &Keys {

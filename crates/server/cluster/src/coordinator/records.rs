@@ -7,6 +7,7 @@
 //! /candor/<cluster id>/nodes/<node>        {"format":1,"node":{"address":"10.0.0.1:11003",..}}
 //! /candor/<cluster id>/nodes/orders        {"format":1,"orders":{"draining":[4],..}}
 //! /candor/<cluster id>/generation          {"format":1,"generation":{"id":0,"nonce":7,"raft_index":512,"revision":90}}
+//! /candor/<cluster id>/stamps/<node>       {"format":1,"stamp":7}
 //! /candor/<cluster id>/planner             {"format":1,"planner":{"holder":1,"renewals":9}}
 //! ```
 

@@ -1,17 +1,20 @@
 //! Noticing that the coordinator was restored from a backup: `journal/a-restored-coordinator.md`.
 //!
 //! One key names the coordinator's *generation*. Whoever notices a restore starts a new one, and every
-//! record of another generation is doubted from then on. A restore shows in one of three ways:
+//! record of another generation is doubted from then on. A restore shows in one of these ways:
 //!
 //! - `snapshot restore` begins the raft log anew, so its index is below the one stored in that key,
 //!   plus one for each revision since. Thus the writes of etcd's other users hide nothing.
 //! - Files that were copied back show an older revision to a node that has seen a later one. So does a
 //!   snapshot whose raft log other users' leases have lengthened. Nodes save that revision: [`LastSeen`].
+//! - A node's own stamp is lower than it was, whatever other users have done: see `stamps`.
+//! - A generation is back that the node has seen end.
 //! - An operator says so.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,12 +23,16 @@ use super::client::CALL_TIMEOUT;
 use super::health::Access;
 use super::queue::Priority;
 use super::records::Record;
+use super::stamps::Stamp;
 use super::{Coordinator, CoordinatorError};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 /// A young raft log is filled up to this, or a restored one could pass it before any node has looked.
 const MIN_RAFT_INDEX: u64 = 128;
+
+/// The nonces of the last generations that a node has seen end, newest first.
+type EndedGenerations = [Option<u64>; 16];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Generation {
@@ -39,6 +46,17 @@ struct Generation {
     revision: Option<u64>,
 }
 
+impl Generation {
+    fn new(id: u64, raft_index: u64) -> Self {
+        Self {
+            id,
+            nonce: random(),
+            raft_index,
+            revision: None,
+        }
+    }
+}
+
 impl Record for Generation {
     const NAME: &str = "generation";
 }
@@ -49,6 +67,8 @@ pub(super) struct Sighting {
     id: u64,
     nonce: Option<u64>,
     revision: u64,
+    stamp: Stamp,
+    ended: EndedGenerations,
     asked_at: Instant,
     connections: u64,
     raft_term: u64,
@@ -72,6 +92,9 @@ pub struct LastSeen {
     generation: u64,
     nonce: Option<u64>,
     revision: u64,
+    stamp: Option<(NodeId, Stamp)>,
+    #[serde(default)]
+    ended: EndedGenerations,
 }
 
 /// The key, as one transaction found it.
@@ -79,6 +102,8 @@ struct Found {
     bytes: Option<Bytes>,
     generation: Option<Generation>,
     progress: Option<Progress>,
+    /// `None` until this handle knows its node.
+    stamp: Option<Stamp>,
 }
 
 impl Found {
@@ -86,22 +111,30 @@ impl Found {
         self.generation.map_or(0, |it| it.id)
     }
 
-    fn raft_index(&self) -> u64 {
-        self.progress.map_or(0, |it| it.raft_index)
+    fn nonce(&self) -> Option<u64> {
+        self.generation.map(|it| it.nonce)
+    }
+
+    fn raft_index(&self) -> Option<u64> {
+        self.progress?.raft_index
     }
 
     /// `before` must be from before the transaction was sent.
     fn shows_restore(&self, before: Option<Sighting>) -> bool {
+        let Some(now) = self.progress else {
+            return false;
+        };
+        let is_log_shorter = |least| now.raft_index.is_some_and(|it| it < least);
         // Each revision takes an entry of the raft log.
-        self.progress.is_some_and(|now| match self.generation {
-            Some(stored) => {
-                let since = (stored.revision).map_or(0, |it| now.revision.saturating_sub(it));
-                let same = before.filter(|it| it.nonce == Some(stored.nonce));
-                now.raft_index < stored.raft_index.saturating_add(since)
-                    || same.is_some_and(|it| now.revision < it.revision)
-            }
-            None => now.raft_index < now.revision,
-        })
+        let Some(stored) = self.generation else {
+            return is_log_shorter(now.revision);
+        };
+        let since = (stored.revision).map_or(0, |it| now.revision.saturating_sub(it));
+        let is_behind = |it: Sighting| match it.nonce == Some(stored.nonce) {
+            true => now.revision < it.revision || self.stamp.is_some_and(|now| now < it.stamp),
+            false => it.ended.contains(&Some(stored.nonce)),
+        };
+        is_log_shorter(stored.raft_index.saturating_add(since)) || before.is_some_and(is_behind)
     }
 }
 
@@ -129,6 +162,8 @@ impl Coordinator {
             generation: sighting.map_or(0, |it| it.id),
             nonce: sighting.and_then(|it| it.nonce),
             revision: sighting.map_or(0, |it| it.revision),
+            stamp: (self.stamping_node().get().copied()).zip(sighting.map(|it| it.stamp)),
+            ended: sighting.map(|it| it.ended).unwrap_or_default(),
         })
     }
 
@@ -136,10 +171,15 @@ impl Coordinator {
     pub fn recall(&self, seen: LastSeen) {
         if let Backend::Etcd(client) = self.backend() {
             client.recall_cluster(seen.etcd_cluster);
+            if let Some((node, _)) = seen.stamp {
+                self.stamping_node().get_or_init(|| node);
+            }
             self.sighting().lock().get_or_insert(Sighting {
                 id: seen.generation,
                 nonce: seen.nonce,
                 revision: seen.revision,
+                stamp: seen.stamp.map(|it| it.1).unwrap_or_default(),
+                ended: seen.ended,
                 asked_at: Instant::now(),
                 connections: 0,
                 raft_term: 0,
@@ -230,9 +270,18 @@ impl Coordinator {
         loop {
             let deadline = Instant::now() + CALL_TIMEOUT;
             let found = self.look(deadline).await?;
-            let (raft_index, stored) = (found.raft_index(), found.generation);
-            let Some(progress) = found.progress else {
+            let (Some(progress), stored) = (found.progress, found.generation) else {
                 return Ok(());
+            };
+            self.upkeep_warnings().lock().is_status_refused = progress.raft_index.is_none();
+            let Some(raft_index) = progress.raft_index else {
+                return match stored {
+                    Some(_) => Ok(()),
+                    None => {
+                        self.replace_generation(found, Generation::new(0, 0), deadline)
+                            .await
+                    }
+                };
             };
             is_due |= *revision != Some(progress.revision) || raft_index < MIN_RAFT_INDEX;
             let lags = |it: Generation| raft_index > it.raft_index + it.raft_index / 8 + 8;
@@ -272,6 +321,8 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<(Values, Found), CoordinatorError> {
         let key = self.keys().generation();
+        let stamp_key = self.stamping_node().get().map(|&it| self.stamp_key(it));
+        transaction.gets.extend(stamp_key.clone());
         transaction.gets.push(key.clone());
         loop {
             let (before, asked_at) = (*self.sighting().lock(), Instant::now());
@@ -280,13 +331,18 @@ impl Coordinator {
             let (mut values, progress) = self.call(access, deadline, call).await?;
             let bytes = values.pop().flatten();
             let generation = bytes.as_ref().map(|it| Generation::decode(&key, it));
+            let stamp = stamp_key.as_ref().map(|key| match values.pop().flatten() {
+                Some(stored) => Stamp::decode(key, &stored),
+                None => Ok(Stamp::default()),
+            });
             let found = Found {
                 generation: generation.transpose()?,
                 bytes,
                 progress,
+                stamp: stamp.transpose()?,
             };
             if !found.shows_restore(before) {
-                self.note_sighting(&found, asked_at);
+                self.note_sighting(&found, before, asked_at);
                 return Ok((values, found));
             }
             self.begin_generation(found, deadline).await?;
@@ -294,17 +350,26 @@ impl Coordinator {
         }
     }
 
-    fn note_sighting(&self, found: &Found, asked_at: Instant) {
+    fn note_sighting(&self, found: &Found, before: Option<Sighting>, asked_at: Instant) {
         let mut sighting = self.sighting().lock();
-        if sighting.is_some_and(|last| last.asked_at > asked_at) {
+        let last_nonce = sighting.and_then(|it| it.nonce);
+        // If another answer has brought another generation meanwhile, this one may be the older.
+        let is_overtaken = ![before.and_then(|it| it.nonce), found.nonce()].contains(&last_nonce);
+        if is_overtaken || sighting.is_some_and(|last| last.asked_at > asked_at) {
             return;
         }
-        let nonce = found.generation.map(|it| it.nonce);
-        let has_forgotten =
-            sighting.is_some_and(|it| it.has_forgotten || it.nonce.is_some() && it.nonce != nonce);
+        let mut ended = sighting.map(|it| it.ended).unwrap_or_default();
+        let has_ended = last_nonce.is_some() && last_nonce != found.nonce();
+        let has_forgotten = has_ended || sighting.is_some_and(|it| it.has_forgotten);
+        if has_ended {
+            ended.rotate_right(1);
+            ended[0] = last_nonce;
+        }
         let last = sighting.replace(Sighting {
             id: found.id(),
-            nonce,
+            nonce: found.nonce(),
+            stamp: found.stamp.unwrap_or_default(),
+            ended,
             revision: found.progress.map_or(0, |it| it.revision),
             asked_at,
             connections: *self.connections_made().borrow(),
@@ -325,12 +390,7 @@ impl Coordinator {
         found: Found,
         deadline: Instant,
     ) -> Result<(), CoordinatorError> {
-        let new = Generation {
-            id: random().max(1),
-            nonce: random(),
-            raft_index: found.raft_index(),
-            revision: None,
-        };
+        let new = Generation::new(random().max(1), found.raft_index().unwrap_or(0));
         self.replace_generation(found, new, deadline).await
     }
 

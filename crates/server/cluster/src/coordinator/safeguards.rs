@@ -143,6 +143,7 @@ impl Coordinator {
             let mut changed = stored.clone();
             change(&mut changed);
             if changed == stored {
+                self.news().notify_one();
                 return Ok(());
             }
             swap = Some((bytes, changed));

@@ -21,12 +21,16 @@ const KEPT_REVISIONS: i64 = 10_000;
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Half of etcd's default quota. An operator who compacts keeps it far below this.
 const UNCOMPACTED_ALARM_BYTES: u64 = 1 << 30;
+const STATUS_REFUSED: &str = "This release of etcd denies Candor's role the call Maintenance/Status. \
+    Failovers work, but only nodes that saw the later state notice a restored snapshot. Upgrade etcd. \
+    Until then, run `candor coordinator restored` after each restore, before any node can reach etcd.";
 
 /// What needs an operator, although etcd still works.
 #[derive(Default)]
 pub(super) struct Warnings {
     strays: Vec<String>,
     filling: Option<String>,
+    pub is_status_refused: bool,
 }
 
 impl Coordinator {
@@ -37,8 +41,17 @@ impl Coordinator {
 
     /// For the status. Each says what to do.
     pub fn warnings(&self) -> Vec<String> {
-        let Warnings { strays, filling } = &*self.upkeep_warnings().lock();
-        strays.iter().chain(filling).cloned().collect()
+        let warnings = self.upkeep_warnings().lock();
+        let refusal = warnings
+            .is_status_refused
+            .then(|| STATUS_REFUSED.to_owned());
+        warnings
+            .strays
+            .iter()
+            .chain(&warnings.filling)
+            .cloned()
+            .chain(refusal)
+            .collect()
     }
 
     /// Never ends, unless this is the built-in coordinator, which has no history and no quota.

@@ -63,6 +63,7 @@ impl Coordinator {
         loop {
             self.rest(&mut watch, &mut doubts).await;
             for Entry { key, value } in self.await_changes(watch.next()).await? {
+                self.news().notify_one();
                 let database = self.keys().database_of(&key);
                 if database.is_some_and(|id| self.check_database(id).is_err()) {
                     self.learn_added_databases().await?;

@@ -47,12 +47,15 @@ impl Client {
                     }
                     let status = connection.status().await?;
                     // Behind a proxy it may be another member, and one that lags is no restore.
-                    if status.header.revision < response.header.revision {
+                    if status
+                        .as_ref()
+                        .is_some_and(|it| it.header.revision < response.header.revision)
+                    {
                         return Err(Status::aborted("its status is older than its last answer"));
                     }
                     let progress = Progress {
                         revision: response.header.revision.unsigned_abs(),
-                        raft_index: status.raft_index,
+                        raft_index: status.map(|it| it.raft_index),
                         raft_term: response.header.raft_term,
                     };
                     Ok((values(response), Some(progress)))

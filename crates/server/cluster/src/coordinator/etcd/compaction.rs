@@ -33,7 +33,7 @@ pub(super) async fn compact(
         Err(status) if status.code() == Code::PermissionDenied => "its roles do not allow that",
         Err(status) => return Err(status),
     };
-    let etcd_bytes = connection.status().await?.db_size;
+    let etcd_bytes = connection.status().await?.map_or(0, |it| it.db_size);
     Ok(Compaction::LeftToOperator { reason, etcd_bytes })
 }
 

@@ -93,19 +93,31 @@ impl Connection {
     /// A member answers this without a leader too.
     pub async fn identify(&mut self) -> Result<Identity, Status> {
         let request = Request::new(StatusRequest {});
-        let status: StatusResponse = self.send(STATUS_PATH, request).await?;
-        let header = status.header;
-        // Each revision takes an entry of the raft log, which `snapshot restore` begins anew.
-        let is_restored = status.raft_index < header.revision.unsigned_abs();
+        let status: Option<StatusResponse> = unless_denied(self.send(STATUS_PATH, request).await)?;
+        let (header, is_new) = match status {
+            // Each revision takes an entry of the raft log, which `snapshot restore` begins anew.
+            Some(it) if it.raft_index < it.header.revision.unsigned_abs() => (it.header, true),
+            Some(it) => {
+                // etcd's roles may keep it from telling.
+                let found = unless_denied(self.first_of_our_keys().await);
+                (
+                    it.header,
+                    !found.is_ok_and(|it| it.is_none_or(|it| !it.kvs.is_empty())),
+                )
+            }
+            None => {
+                let found = self.first_of_our_keys().await?;
+                (found.header, found.kvs.is_empty())
+            }
+        };
         Ok(Identity {
             cluster: ClusterId(header.cluster_id),
             member: header.member_id,
-            is_new: is_restored || !self.may_hold_our_keys().await,
+            is_new,
         })
     }
 
-    /// etcd's roles may keep it from telling.
-    async fn may_hold_our_keys(&mut self) -> bool {
+    async fn first_of_our_keys(&mut self) -> Result<RangeResponse, Status> {
         let mut range_end = Vec::from(ROOT);
         *range_end.last_mut().expect("it ends in a slash") += 1;
         let first_key = Request::new(RangeRequest {
@@ -116,10 +128,7 @@ impl Connection {
             keys_only: true,
             ..RangeRequest::default()
         });
-        match self.send::<_, RangeResponse>(RANGE_PATH, first_key).await {
-            Ok(found) => !found.kvs.is_empty(),
-            Err(status) => status.code() == Code::PermissionDenied,
-        }
+        self.send(RANGE_PATH, first_key).await
     }
 
     pub async fn range(&mut self, range: RangeRequest) -> Result<RangeResponse, Status> {
@@ -130,8 +139,9 @@ impl Connection {
         self.unary("/etcdserverpb.KV/Txn", txn).await
     }
 
-    pub async fn status(&mut self) -> Result<StatusResponse, Status> {
-        self.unary(STATUS_PATH, StatusRequest {}).await
+    /// `None` from the releases of etcd that keep this call for root.
+    pub async fn status(&mut self) -> Result<Option<StatusResponse>, Status> {
+        unless_denied(self.unary(STATUS_PATH, StatusRequest {}).await)
     }
 
     pub async fn compact(&mut self, revision: i64) -> Result<CompactionResponse, Status> {
@@ -179,17 +189,27 @@ impl Connection {
             .get_or_insert_with(Instant::now);
         self.ready().await?;
         let path = path.parse().expect("a valid path");
-        let response = self
-            .grpc
-            .unary(request, path, ProstCodec::default())
-            .await?;
-        *self.unanswered_since.lock() = None;
-        Ok(response.into_inner())
+        let response = self.grpc.unary(request, path, ProstCodec::default()).await;
+        if response
+            .as_ref()
+            .err()
+            .is_none_or(|it| it.code() == Code::PermissionDenied)
+        {
+            *self.unanswered_since.lock() = None;
+        }
+        Ok(response?.into_inner())
     }
 
     async fn ready(&mut self) -> Result<(), Status> {
         let ready = self.grpc.ready().await;
         ready.map_err(|error| Status::from_error(error.into()))
+    }
+}
+
+fn unless_denied<T>(answer: Result<T, Status>) -> Result<Option<T>, Status> {
+    match answer {
+        Err(status) if status.code() == Code::PermissionDenied => Ok(None),
+        answer => answer.map(Some),
     }
 }
 
