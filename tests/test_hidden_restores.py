@@ -6,7 +6,7 @@ import subprocess
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import address, candor
 from harness.etcd import Etcd
 from harness.system import claim_ports, wait_until
 from test_forgotten_failovers import grant_leases
@@ -64,7 +64,7 @@ class BesideOtherUsers(Restores):
     def test_the_same_files_are_noticed_a_second_time(self):
         node, *_ = self.begin()
         files = self.etcd.copy_files()
-        self.cluster.command("coordinator restored").check_returncode()
+        candor("coordinator", "restored", "--config", node.entry["config"]).check_returncode()
         wait_until(lambda: saved(node).get("generation"), "the next generation to be saved")
         self.kill_all()
         self.etcd.put_files_back(files)
