@@ -199,9 +199,8 @@ impl Cluster {
                 if self.swarm.moves_copies {
                     self.enrol(node);
                     self.follow_record(node);
-                } else {
-                    self.watch_among_three(node);
                 }
+                self.watch_among_three(node);
                 let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent)
                     && !self.process(node).has_no_copy;
                 if is_absent && !Sabotage::ClosedSentOnce.is_on() {
@@ -266,6 +265,7 @@ impl Cluster {
                     .with_shares(shares.unwrap_or_default());
                 self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);
+                self.watch_among_three(node);
                 for peer in self.other_machines(node) {
                     if self.network.is_up(node, peer) {
                         self.input(node, Input::PeerUp(peer));

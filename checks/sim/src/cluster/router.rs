@@ -178,9 +178,7 @@ impl Cluster {
             Routing::Telling(attempt, news) => self.go_on_telling(node, attempt, news),
             Routing::Assigned(assignment) => {
                 self.update_route(node, |it| it.assigned(assignment));
-                if !self.swarm.moves_copies {
-                    self.watch_among_three(node);
-                }
+                self.watch_among_three(node);
             }
             Routing::Epoch(..) if !self.process(node).router.hears_of_epochs => {}
             Routing::Epoch(epoch, active) => {

@@ -50,7 +50,7 @@ impl Cluster {
     }
 
     pub(super) fn watch_among_three(&mut self, node: NodeId) {
-        if self.reaches_coordinator(node) {
+        if !self.swarm.moves_copies && self.reaches_coordinator(node) {
             self.show_record(node, &self.assignment().clone());
         }
     }
