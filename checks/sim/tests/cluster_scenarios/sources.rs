@@ -1,7 +1,7 @@
 //! Where a good page comes from when one, two or all three copies have lost it (I8).
 
 use candor_disk::{Fault, FileKind, Filter, Rule};
-use candor_replica::{NodeId, RepairSettings, RepairSource, SourceFailure};
+use candor_replica::{NodeId, RepairSettings, RepairSource, SourceFailure, Symptom};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::{Damage, MIN_LOG_BYTES, PageId};
 
@@ -38,7 +38,9 @@ fn exact_patches_alone_and_the_log_alone_repair_an_active_and_a_passive() {
                 cluster.verify(victim);
                 assert_mended_within(cluster, &[victim], SECOND);
                 assert!(cluster.count(path) > 80);
-                assert_eq!(cluster.active(), Some(nodes[0]));
+                // Only the count of its bad pages may cost the active its role.
+                let is_shunned = cluster.suspects(nodes[1]) == [(nodes[0], Symptom::BadPages)];
+                assert!(cluster.active() == Some(nodes[0]) || (is_shunned && victim == nodes[0]));
             });
         }
     }
