@@ -8,7 +8,7 @@ use candor_tree::Progress;
 use candor_tree::space::erase::FreeWatcher;
 
 use super::converter::Converter;
-use super::eraser::Eraser;
+use super::eraser::{Eraser, note_owed_blanking};
 use super::packer::Packer;
 use super::{Clock, Database, Output};
 use crate::account::{graveyard, returned_pages};
@@ -29,6 +29,7 @@ const SENDER_RETURN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
+    is_active: bool,
     pub wants_tidying: bool,
     tidied: Duration,
     /// When the last upload's lease will have run out, in the time served.
@@ -69,7 +70,7 @@ impl Upkeep {
     pub fn wants_ticks(&self, served: Duration) -> bool {
         self.converter.is_due_soon(served)
             || self.wants_tidying
-            || self.eraser.has_work()
+            || (self.is_active && self.eraser.has_work())
             || self.packer.has_work(served)
     }
 
@@ -113,9 +114,12 @@ impl Database {
     }
 
     pub(super) fn restart_upkeep(&mut self) {
-        for job in std::mem::take(&mut self.upkeep).jobs() {
+        let old = std::mem::take(&mut self.upkeep);
+        for job in old.jobs() {
             self.replica.abandon(job.id);
         }
+        self.upkeep.eraser = old.eraser.after_change_of_role();
+        self.upkeep.is_active = self.epoch.is_some();
         self.awaiting_quarantine.clear();
         self.quarantine = Quarantine::default();
         if self.epoch.is_some() {
@@ -133,9 +137,10 @@ impl Database {
         if served >= upkeep.expiry_checked + EXPIRY_INTERVAL {
             (upkeep.wants_tidying, upkeep.expiry_checked) = (self.epoch.is_some(), served);
         }
+        upkeep.eraser.note_time(served);
         if self.epoch.is_some() {
             let committed = self.replica.store().applied().position;
-            upkeep.eraser.begin_round_if_due(served, committed);
+            upkeep.eraser.begin_round_if_due(committed);
         }
     }
 
@@ -252,16 +257,18 @@ impl Database {
             }
             (self.upkeep.packer).look_at_lists(pages, self.served.elapsed())?;
             if returned_pages::take_back(pages)? == Progress::More {
-                return Ok((Progress::More, Vec::new()));
+                return Ok((Progress::More, Vec::new(), false));
             }
             let frees_accounts = graveyard::has_graves(pages)?;
-            let mut pages = FreeWatcher::new(pages);
-            let progress = request::tidy(&mut pages, time, &is_held)?;
-            let freed = frees_accounts.then(|| pages.into_freed()).transpose()?;
-            Ok((progress, freed.unwrap_or_default()))
+            let mut watched = FreeWatcher::new(pages);
+            let progress = request::tidy(&mut watched, time, &is_held)?;
+            let freed = frees_accounts.then(|| watched.into_freed()).transpose()?;
+            let freed = freed.unwrap_or_default();
+            let was_noted = note_owed_blanking(pages, &freed)?;
+            Ok((progress, freed, was_noted))
         });
-        let tidied = tidied.map(|(progress, freed)| {
-            self.upkeep.eraser.blank_soon(freed);
+        let tidied = tidied.map(|(progress, freed, was_noted)| {
+            self.upkeep.eraser.blank_soon(freed, was_noted);
             progress
         });
         for account in in_long_changes {

@@ -13,6 +13,7 @@
 //! 16                                the table of slots: see `handover::table`
 //! 30                                a conversion is unfinished: see `folder::conversion`
 //! 50, address                       (empty) its long change is unfinished: see `long_change::unfinished`
+//! 60                                (empty) a deleted account's pages are not blank yet: see `database::eraser`
 //! ```
 
 use candor_replica::NodeId;
@@ -32,6 +33,7 @@ pub(crate) const BOOKING: u8 = 4;
 pub(crate) const LONG_CHANGE: u8 = 50;
 pub(crate) const CONFIRMED: &[u8] = &[5];
 pub(crate) const HIGHEST_BURIED: &[u8] = &[6];
+pub(crate) const BLANKING_OWED: &[u8] = &[60];
 /// An origin has one live run. The others keep their receipts for a while, and then only a floor,
 /// which stays for good: nothing bounds how long a call may outlive its process.
 pub(crate) const KEPT_RUNS: usize = 4;

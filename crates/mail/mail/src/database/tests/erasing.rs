@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_replica::Input;
+use candor_replica::{Input, NodeId};
 use candor_store::{PAYLOAD_BYTES, PageId};
 
 use super::SECOND;
@@ -99,6 +99,35 @@ fn the_next_active_blanks_what_was_freed_before_it() {
     let end = trio.active().replica().store().end();
     serve_for(&mut trio, FIRST_ROUND_AFTER + MINUTE);
     assert_eq!(trio.active().replica().store().end(), end);
+}
+
+fn switch_over(trio: &mut Trio) {
+    let to = NodeId(trio.active_node().0 % 2 + 1);
+    trio.tell_active(Input::Switchover { to });
+    trio.run_for(SECOND);
+    assert_eq!(trio.active_node(), to);
+}
+
+#[test]
+fn actives_that_keep_changing_blank_expunged_mail() {
+    let mut trio = with_mail();
+    expunge_all(&mut trio, ANN);
+    for _ in 0..8 {
+        serve_for(&mut trio, FIRST_ROUND_AFTER / 3);
+        switch_over(&mut trio);
+    }
+    assert_eq!(pages_with(&mut trio, PRIVATE), 0);
+}
+
+#[test]
+fn the_next_active_goes_on_blanking_a_deleted_account_at_once() {
+    let mut trio = with_mail();
+    (0..30).for_each(|_| deliver(&mut trio, ANN, PRIVATE, 600_000));
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.run_for(SECOND);
+    assert!(pages_with(&mut trio, PRIVATE) > 0);
+    serve_for(&mut trio, MINUTE);
+    assert_eq!(pages_with(&mut trio, PRIVATE), 0);
 }
 
 #[test]
