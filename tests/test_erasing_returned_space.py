@@ -7,7 +7,6 @@ from harness import block, small_disks
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.system import wait_until
-from test_returned_space import start_led_from_memory, under_one_active
 
 BLOCK_BYTES = 4096
 NOISE = bytes.maketrans(b"\0\r\n.", b"0rnd")
@@ -34,7 +33,8 @@ class OnTheDevice(ClusterCase):
         self.addCleanup(small_disks.run, "umount", "-l", data)
         image = self.enterContext(open(path, "rb", buffering=0))
         path.unlink()
-        start_led_from_memory(self, cluster)
+        cluster.start()
+        cluster.wait_healthy()
 
         lmtp, pages = cluster.living().lmtp(), data / "db0/pages"
         for seed in range(48):
@@ -51,5 +51,4 @@ class OnTheDevice(ClusterCase):
             cluster.checkpoint()
             return len(held - blocks_of(pages)) > 2048 and not count_mail(image, held)
 
-        with under_one_active(cluster):
-            wait_until(is_erased, lambda: f"holes, and zeros in {count_mail(image, held)} more blocks", 90, pause=0.5)
+        wait_until(is_erased, lambda: f"holes, and zeros in {count_mail(image, held)} more blocks", 90, pause=0.5)

@@ -1,9 +1,6 @@
 """With `return_space`, the room of deleted mail goes back to the file system."""
 
-import contextlib
-import signal
-
-from harness import mail, small_disks
+from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import Cluster, address, candor
 from harness.system import wait_until
@@ -19,24 +16,6 @@ def page_file(node):
 
 def held_mib(node):
     return page_file(node).stat().st_blocks * 512 / MIB
-
-
-def start_led_from_memory(case, cluster):
-    """A busy disk would move the active, and a new one puts an erasure off. So node 1 leads from tmpfs."""
-    small_disks.mount(case, cluster, [4096])
-    cluster.start()
-    cluster.wait_healthy()
-    case.assertEqual(cluster.active_on(cluster.node(1)), {0})
-
-
-@contextlib.contextmanager
-def under_one_active(cluster):
-    """A busy processor would move it too. No copy can take over while the coordinator, in `candor dev`, is paused."""
-    cluster.process.send_signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        cluster.process.send_signal(signal.SIGCONT)
 
 
 class Space(ClusterCase):
@@ -59,7 +38,7 @@ class Space(ClusterCase):
         wait_until(has_shrunk, lambda: f"{most_mib} MiB, not {[held_mib(it) for it in nodes]}", 120)
 
     def test_by_default_a_file_keeps_its_room(self):
-        start_led_from_memory(self, self.new_cluster(databases=1, users=1))
+        self.start(databases=1, users=1).wait_healthy()
         self.sent, node = {GONE: []}, self.cluster.node(1)
         self.deliver(GONE, 48, 1_000_000)
         self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
@@ -69,14 +48,13 @@ class Space(ClusterCase):
             pages = page_file(node).read_bytes()
             return len(pages) - pages.count(0) < MIB
 
-        with under_one_active(self.cluster):
-            wait_until(is_erased, "the mail to be erased", 120, pause=1)
+        wait_until(is_erased, "the mail to be erased", 120, pause=1)
         self.assertGreaterEqual(held_mib(node), page_file(node).stat().st_size / MIB)
         self.assertEqual(page_file(node).read_bytes().count(b"this page is a hole"), 0)
 
     def test_returned_pages_outlast_a_restart_a_repair_a_seed_and_a_restore(self):
         archive = f"file://{self.folder}/archive"
-        start_led_from_memory(self, self.new_cluster(databases=1, users=2, archive=archive, return_space=True))
+        self.start(databases=1, users=2, archive=archive, return_space=True).wait_healthy()
         self.sent = {GONE: [], KEPT: []}
         nodes = _, restarted, seeded = self.cluster.nodes
         for _ in range(16):
@@ -86,8 +64,7 @@ class Space(ClusterCase):
         full_mib, length = max(map(held_mib, nodes)), page_file(seeded).stat().st_size
 
         self.assertEqual(self.cluster.command("user delete", GONE).returncode, 0)
-        with under_one_active(self.cluster):
-            self.await_held(nodes, full_mib - 24)
+        self.await_held(nodes, full_mib - 24)
 
         self.cluster.wait_healthy()
         self.cluster.switch_over(0, restarted)
