@@ -16,7 +16,8 @@ DIRECTORY_PAGE = 3
 class Salvage(ClusterCase):
     def lose_the_needle(self):
         self.cluster.checkpoint()
-        leaf = max(number for number, image in Pages(self.cluster.living(), 0).all().items() if b"needle" in image)
+        pages = (page for node in self.cluster.nodes for page in Pages(node, 0).all().items())
+        leaf = max(number for number, image in pages if b"needle" in image)
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
             Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
@@ -28,8 +29,15 @@ class Salvage(ClusterCase):
         session = self.cluster.living().imap(USER)
         session.ok(multiappend("INBOX", [mail.message(number, 300) for number in range(400)]))
         session.ok("SUBSCRIBE needle")
-        self.lose_the_needle()
-        self.assertEqual(session.run('LSUB "" *').status, "NO")
+
+        def is_lost():
+            # Tidying may write the leaf again from memory, or have it repaired from a cache that is not dropped yet.
+            self.lose_the_needle()
+            reply = session.run('LSUB "" *')
+            self.assertEqual(b"needle" in b"".join(reply.untagged), reply.status == "OK")
+            return reply.status == "NO"
+
+        wait_until(is_lost, "the leaf to be lost")
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
