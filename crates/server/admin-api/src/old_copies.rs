@@ -54,13 +54,16 @@ impl Readings {
                      `candor database put-back {database}`, and then move that folder elsewhere"
                 ));
             }
-            let (failing, sound): (Vec<_>, Vec<_>) = (report.disks.iter())
-                .partition(|it| it.fault.is_some() || it.state == DiskState::Retired);
-            let on_old_disks = sound.iter().flat_map(|it| &it.old_copies);
+            let sound = (report.disks.iter())
+                .filter(|it| it.fault.is_none() && it.state != DiskState::Retired);
+            let on_old_disks = sound.flat_map(|it| &it.old_copies);
             let kept = Vec::from_iter(report.copies.keys().chain(on_old_disks).copied());
             let Some(database) = kept.first() else {
-                // What a failed disk has cannot be asked for, just as if the node were silent.
-                failing.iter().find(|it| !it.old_copies.is_empty())?;
+                // What a failed disk has cannot be asked for, just as if the node were silent. Nor can
+                // a node tell a data folder without old copies from a bare mount point.
+                if report.disks.iter().all(|it| it.old_copies.is_empty()) {
+                    return self.read_for(host, node, deadline).await;
+                }
                 break;
             };
             let lacking = lacking_pages(host).await;
@@ -118,7 +121,7 @@ impl Readings {
         let database = progress.failed?;
         Some(format!(
             "no two copies of database {database} have read all their pages right, and node {node} \
-             may have an old copy of it; start it, or see `candor verify`"
+             may have an old copy of it; start it with all its disks mounted, or see `candor verify`"
         ))
     }
 }
