@@ -10,11 +10,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use candor_disk::DatabaseId;
+use candor_process::small_file;
 use candor_replica::Placement;
 use candor_store::ReadErrorTimer;
 use parking_lot::Mutex;
@@ -93,10 +94,9 @@ impl Placements {
         }
         fs::create_dir_all(&folder)?;
         let (mut draft, text) = (folder.join("draft"), encode(database, placement));
-        if let Err(error) = File::create(&draft).and_then(|file| overwrite(file, &text)) {
+        if let Err(error) = small_file::overwrite(&draft, text.as_bytes()) {
             draft = self.spare(database);
-            let spare = File::options().write(true).open(&draft);
-            overwrite(spare.map_err(|_| error)?, &text)?;
+            small_file::overwrite(&draft, text.as_bytes()).map_err(|_| error)?;
         }
         fs::rename(draft, folder.join(name(database)))?;
         File::open(folder)?.sync_all()?;
@@ -110,7 +110,7 @@ impl Placements {
             return Ok(());
         }
         fs::create_dir_all(self.folder())?;
-        fs::write(spare, [b' '; MAX_FILE_BYTES as usize])
+        small_file::overwrite(&spare, &[b' '; MAX_FILE_BYTES as usize])
     }
 
     fn spare(&self, database: DatabaseId) -> PathBuf {
@@ -165,12 +165,6 @@ impl CopyFolders {
 
 fn name(database: DatabaseId) -> String {
     format!("db{database}")
-}
-
-fn overwrite(mut file: File, text: &str) -> io::Result<()> {
-    file.write_all(text.as_bytes())?;
-    file.set_len(text.len() as u64)?;
-    file.sync_all()
 }
 
 fn encode(database: DatabaseId, placement: &Placement) -> String {

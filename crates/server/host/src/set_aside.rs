@@ -201,6 +201,7 @@ fn copy_pieces(
     is_wanted: impl Fn(&[u8]) -> bool,
 ) -> io::Result<()> {
     let path = PathBuf::from(file.to_string());
+    #[expect(clippy::disallowed_methods, reason = "it is no small file")]
     let target = File::create(folder.join(path.file_name().expect("a file has a name")))?;
     let length = disk.length(file).map_err(io::Error::other)?;
     let mut unread = 0_u64;

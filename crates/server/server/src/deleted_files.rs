@@ -101,6 +101,7 @@ async fn checkpoint(host: &Host, databases: Vec<DatabaseId>) {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests {
     use std::cell::RefCell;
 

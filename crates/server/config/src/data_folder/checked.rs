@@ -4,7 +4,7 @@
 //! the other, so a crash, a full disk or one bad sector leaves one of them whole.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use candor_process::small_file;
@@ -23,10 +23,13 @@ pub fn read_checked(path: &Path) -> io::Result<Option<String>> {
 
 /// In place, since a torn file is written again.
 pub fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
-    let mut file = File::create(folder.join(name))?;
-    file.write_all(with_checksum(body).as_bytes())?;
-    file.sync_all()?;
+    small_file::overwrite(&folder.join(name), with_checksum(body).as_bytes())?;
     File::open(folder)?.sync_all()
+}
+
+/// For a file that has no twin, and whose old text must outlast a save that fails.
+pub(super) fn replace_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
+    small_file::replace(&folder.join(name), with_checksum(body).as_bytes())
 }
 
 pub(super) fn twin_of(name: &str) -> String {

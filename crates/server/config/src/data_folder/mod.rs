@@ -117,7 +117,15 @@ impl DataFolder {
         };
         let lock = FolderLock::take(path).map_err(unusable)?;
         let lock = lock.ok_or_else(|| FolderError::InUse(path.to_owned()))?;
-        let owner_text = read_owner(path);
+        let mut owner_text = read_owner(path);
+        while (owner_text.as_ref()).is_err_and(|it| it.kind() == ErrorKind::TimedOut) {
+            tracing::error!(
+                "{} does not answer. Only its files say whose it is and what it holds, so it is not used \
+                 until it does. If it is the data folder, the node's start waits. Repair or replace its disk",
+                path.display()
+            );
+            owner_text = read_owner(path);
+        }
         let is_readable = owner_text.is_ok();
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
         let stamp_text = read_checked(&path.join(LAYOUT_FILE));
@@ -316,7 +324,7 @@ fn add_to_stamp(path: &Path, layout: Option<String>, level: u64) -> io::Result<(
     let text = Stamp::text(layout.or(stamp.layout).as_deref(), level.max(stamp.level));
     match found.as_ref() == Some(&text) {
         true => Ok(()),
-        false => write_checked(path, LAYOUT_FILE, &text),
+        false => checked::replace_checked(path, LAYOUT_FILE, &text),
     }
 }
 
@@ -328,11 +336,14 @@ fn read_owner(path: &Path) -> io::Result<Option<String>> {
     }
 }
 
-/// It does not look into the disks that are mounted there, since one of them may hang.
+/// It does not look into the disks that are mounted there, since one of them may hang. Their list stands for them.
 fn has_copies(path: &Path) -> bool {
-    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    let mut copies = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"db"));
-    copies.any(|it| matches!(it.path().join("log").try_exists(), Ok(true)))
+    let mut entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    entries.any(|it| match it.file_name().as_encoded_bytes() {
+        b"disks-a" | b"disks-b" => true,
+        [b'd', b'b', ..] => matches!(it.path().join("log").try_exists(), Ok(true)),
+        _ => false,
+    })
 }
 
 /// This is stored and compared, so its wording is part of the format.

@@ -178,7 +178,10 @@ fn look_at_disk(host: &Host, volume: &Volume) -> Presence {
     }
     incidents::recall_spell(host, volume);
     // The kernel knows names by heart. Only a read shows that a disk without copies hangs.
-    _ = small_file::read(&volume.path.join(OWNER_FILE));
+    let owner = small_file::read(&volume.path.join(OWNER_FILE));
+    if owner.is_err_and(|it| it.kind() == std::io::ErrorKind::TimedOut) {
+        return Presence::Failing(NO_ANSWER.into());
+    }
     match volume.list_files(|| host.0.volumes.identify(volume).is_ok()) {
         Ok(()) => Presence::There,
         Err(error) => Presence::Failing(format!("it cannot be listed: {error}")),

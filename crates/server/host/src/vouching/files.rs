@@ -5,11 +5,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use candor_process::files::Inode;
-use candor_process::small_file;
+use candor_process::small_file::{self, overwrite};
 use candor_replica::NodeMemory;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -91,17 +90,6 @@ impl MemoryFiles {
         self.next = 1 - self.next;
         Ok(())
     }
-}
-
-fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut options = File::options();
-    options.write(true).create(true).truncate(false);
-    let file = options.open(path)?;
-    file.write_all_at(bytes, 0)?;
-    if file.metadata()?.len() > bytes.len() as u64 {
-        file.set_len(bytes.len() as u64)?;
-    }
-    file.sync_data()
 }
 
 pub(super) fn write_checked(path: &Path, value: &impl Serialize) -> io::Result<()> {
