@@ -203,6 +203,11 @@ impl Swarm {
         }
     }
 
+    pub fn with_short_lived_log(mut self) -> Self {
+        self.config.old_log_after = Duration::from_secs(3);
+        self
+    }
+
     pub fn places(&self) -> &'static [Place] {
         match self.reshapes {
             true => &Place::ALL,

@@ -137,6 +137,14 @@ impl Cluster {
         Self::settled(seed, |it| Swarm::calm(it).with_moves().with_operator())
     }
 
+    pub fn calm_with_short_lived_log(seed: u64) -> Self {
+        Self::settled(seed, |random| Swarm::calm(random).with_short_lived_log())
+    }
+
+    pub fn stormy_with_short_lived_log(seed: u64) -> Self {
+        Self::new(seed, |random| Swarm::stormy(random).with_short_lived_log())
+    }
+
     /// A calm cluster before its first activation.
     pub fn unsettled(seed: u64) -> Self {
         Self::new(seed, Swarm::calm)

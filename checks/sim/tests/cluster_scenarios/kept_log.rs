@@ -1,5 +1,7 @@
 //! A copy never gives up the last source of a page (I9).
 
+mod old_log;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use candor_disk::{Fault, FaultRates, FileKind, Filter, Rule};

@@ -20,6 +20,8 @@ pub struct Config {
     pub backlog_bytes: usize,
     /// The longest that a change waits for a checkpoint.
     pub checkpoint_interval: Duration,
+    /// Log is zeroed once it is between this old and twice as old, unless something needs it.
+    pub old_log_after: Duration,
     /// The caller reads pages back (`Store::begin_read_back`), and their log is kept until then.
     // Saves a page that all copies lost, for about 57 kB read for each operation
     // (journal/read-back.md). Off here, since a caller that never reads back would keep its log for
@@ -37,6 +39,7 @@ impl Config {
             log_bytes: 256 << 20,
             backlog_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(60),
+            old_log_after: Duration::from_secs(3600),
             reads_back: false,
             next_free_pages: None,
         }

@@ -43,10 +43,13 @@ impl Active {
         std::mem::replace(&mut self.sound_copies, sound) != sound
     }
 
-    /// A passive says only once that it is sound again, and that may be lost.
+    /// A passive says only once that it is sound again, and that may be lost. And an idle passive has
+    /// not heard that the other has the last records too, which it must know to zero them.
     pub fn patrol(&mut self, cx: &mut Context) {
         self.patrol_move(cx);
-        if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound)) {
+        if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound))
+            || cx.store.has_newly_old_log()
+        {
             self.refresh_acks(cx);
         }
     }

@@ -222,7 +222,10 @@ impl LogPatrol {
     }
 
     pub fn mended(&mut self, cx: &mut Context) {
-        cx.cases.counts.log_holes_filled += 1;
-        self.stage = Stage::Ready;
+        // The zeroing of old log ends in the same event.
+        if matches!(self.stage, Stage::Mending) && !cx.store.has_waiting_mend() {
+            cx.cases.counts.log_holes_filled += 1;
+            self.stage = Stage::Ready;
+        }
     }
 }

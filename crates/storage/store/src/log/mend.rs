@@ -3,6 +3,8 @@
 //! The blocks at both ends also hold parts of other records. Those parts come from memory, from the
 //! mend before, or from the disk. A block with a part that none of them supplies is left as it is.
 
+use std::ops::Range;
+
 use candor_disk::{BLOCK_BYTES, DiskError, FileKind};
 
 use super::{Log, Record};
@@ -27,6 +29,11 @@ impl Stretch {
             stretch.bytes.extend_from_slice(record.bytes());
         }
         stretch
+    }
+
+    pub fn of_zeros(Range { start, end }: Range<Position>) -> Self {
+        let bytes = vec![0; (end - start) as usize];
+        Self { start, bytes }
     }
 
     fn end(&self) -> Position {

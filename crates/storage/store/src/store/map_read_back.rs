@@ -68,7 +68,8 @@ impl Store {
 
     pub(super) fn advance_map_read_back(&mut self) {
         let state = &self.map_read_back;
-        if state.is_under_way || state.is_paused() || !self.checkpoints.is_root_whole() {
+        let is_saved = self.checkpoints.is_root_whole() && !self.checkpoints.root_is_amended;
+        if state.is_under_way || state.is_paused() || !is_saved {
             return;
         }
         let root = &self.checkpoints.root;

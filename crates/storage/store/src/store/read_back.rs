@@ -15,7 +15,10 @@
 //! | 0 | Writers wait |
 //!
 //! For a few seconds after a copy has gone, all but the last can come later.
+//! Old log, which is to be zeroed, takes the first step early.
 //! A seed discards the whole ring, so before one every batch takes these steps at once.
+
+mod zeroing;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -45,11 +48,14 @@ pub(super) struct ReadBack {
     is_draining: bool,
     /// The steps come that many sixteenths later.
     put_off: u64,
+    zeroing: zeroing::Zeroing,
 }
 
 impl ReadBack {
     pub fn add(&mut self, config: &Config, log: Range<Position>, pages: RoaringBitmap) {
-        let may_join = self.batches.len() > usize::from(self.is_under_way);
+        // New pages must not be read back early, along with those of old log.
+        let may_join = !self.zeroing.is_noted(log.start)
+            && self.batches.len() > usize::from(self.is_under_way);
         match self.batches.back_mut() {
             // Log that changes no page counts too: recovery cannot cross a gap between segments.
             _ if !config.reads_back || (pages.is_empty() && log.is_empty()) => {}
@@ -156,7 +162,9 @@ impl Store {
     /// Starts on the oldest batch, if it is due. [`Store::inspect`] its pages. Then keep its log,
     /// if any of them is unconfirmed or until [`Store::is_map_read_back`], and call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {
-        if self.read_back.is_under_way || !self.is_step_due(5) {
+        let is_old =
+            (self.read_back.oldest()).is_some_and(|it| it < self.read_back.zeroing.old_before);
+        if self.read_back.is_under_way || !(is_old || self.is_step_due(5)) {
             return None;
         }
         self.read_back.is_under_way = true;

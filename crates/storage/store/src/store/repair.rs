@@ -267,6 +267,11 @@ impl Store {
         })
     }
 
+    /// If so, an `Event::LogMended` tells only of zeroed log.
+    pub fn has_waiting_mend(&self) -> bool {
+        self.mend.is_some()
+    }
+
     pub(super) fn start_mend(&mut self) {
         if self.mend.is_none() || self.log.is_writing() {
             return;

@@ -1,0 +1,17 @@
+# Zeroing old log
+
+**The problem.** The log has every message's bytes until the ring comes round. In a database without new mail, it never does.
+
+| option | against it |
+|---|---|
+| The active writes filler until the ring has lapped | No new rule for retention, but a ring's worth of traffic and of archive for each idle database, again and again. Not built |
+| Zero only the records of deleted mail | The log is a hash chain, and holes in it count as damage. Not built |
+| Zero all log at each checkpoint | Pages would be read back while the controller's cache can still answer, and two lying disks could then lose them. Not built |
+| **Each copy zeroes the log that is over an hour old** | A copy that comes back with an older disk is seeded, where the log might have done |
+
+The old log goes by the rule for reusing it (I9), only sooner. Its pages and the map are read back, no page is unconfirmed, and the other two copies and the archive have it.
+Log that is still needed stays in the ring, and is not copied to a segment for this. Afterwards the copy is like one that was seeded at that position, so no format changed.
+
+The model of kept log was not changed. The simulator has the zeroing, with an age of 3 s (`kept_log::old_log`).
+
+A wrong guess: that each passive knows how far the other has got. It hears that only with the next record, so an idle one never zeroed its last log. The active now sends a probe when log grows old.

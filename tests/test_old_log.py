@@ -1,0 +1,46 @@
+"""Deleted mail leaves the log of a database that gets no more mail."""
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.clock import HOUR, Clock
+from harness.cluster import Node, address
+from harness.system import in_parallel, wait_until
+
+
+class IdleDatabase(ClusterCase):
+    def restart_all(self) -> None:
+        for node in self.cluster.nodes:
+            node.kill()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+
+    def test_a_deleted_accounts_mail_leaves_every_file_within_hours(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
+        clock = Clock(self.folder)
+        for node in self.cluster.nodes:
+            node.entry["command"][:0] = clock.prefix
+        self.restart_all()
+        deleted, kept = mail.message("deleted", 60_000), mail.message("kept", 60_000)
+        lmtp = self.cluster.living().lmtp()
+        lmtp.deliver(address(0), deleted)
+        lmtp.deliver(address(1), kept)
+        lines = deleted.split(b"\r\n")[20:40]
+
+        def holders() -> set[str]:
+            files = [node.data / "db0" / name for node in self.cluster.nodes for name in ("pages", "log", "twin")]
+            return {file.name for file in files if any(line in file.read_bytes() for line in lines)}
+
+        self.assertLessEqual({"log", "twin"}, holders())
+        self.cluster.command("user delete", address(0)).check_returncode()
+
+        def is_gone_an_hour_later() -> bool:
+            if not holders():
+                return True
+            clock.jump_monotonic(HOUR)
+            return False
+
+        wait_until(is_gone_an_hour_later, lambda: f"the mail to leave {holders()}", 180, pause=3)
+        self.restart_all()
+        self.assertEqual([mail.without_trace(it) for it in self.cluster.living().imap(address(1)).bodies().values()], [kept])
+        self.assert_copies_identical()
+        self.assertEqual([node.count("log_holes_found") for node in self.cluster.nodes], [0] * 3)
