@@ -41,6 +41,7 @@ class IdleDatabase(ClusterCase):
 
         wait_until(is_gone_an_hour_later, lambda: f"the mail to leave {holders()}", 180, pause=3)
         self.restart_all()
-        self.assertEqual([mail.without_trace(it) for it in self.cluster.living().imap(address(1)).bodies().values()], [kept])
+        bodies = self.cluster.living().imap(address(1)).bodies().values()
+        self.assertEqual([mail.without_trace(it) for it in bodies], [kept])
         self.assert_copies_identical()
         self.assertEqual([node.count("log_holes_found") for node in self.cluster.nodes], [0] * 3)

@@ -12,4 +12,4 @@
 
 **Left.** What an unmounted data folder has in `set-aside` is unknown, as it is for a node that is down.
 
-**Test.** `test_nor_is_one_that_runs_without_its_disk`.
+**Test.** `test_unmounted_removal`.

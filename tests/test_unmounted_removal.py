@@ -1,0 +1,33 @@
+"""A drained node runs on a bare mount point, and its disk has the last good image of a page."""
+
+from harness.disk import PAGE_BYTES, Pages, holding
+from harness.node_disks import NodeDisksCase
+from harness.system import wait_until
+
+
+class Removal(NodeDisksCase):
+    def test_it_is_not_taken_for_a_node_without_old_copies(self) -> None:
+        self.new_cluster(nodes=4, databases=1, users=1, cache_mib=4, faulty_disks=True)
+        self.start_with_mail()
+        wait_until(lambda: self.deliver(0, 200_000), "a long message")
+        self.assert_copies_identical()
+        pages = sorted(holding(Pages(self.node, 0).all(), self.saved[0][-1:]))
+        self.node.kill()
+        self.cluster.command("node drain", 1, "--wait", seconds=120).check_returncode()
+        self.node.data.rename(self.folder / "old-disk")
+        self.node.start()
+
+        def reports_no_old_copy() -> bool:
+            reports = [node.status()["nodes"][0] for node in self.cluster.nodes]
+            return all(it["up"] and not it["old_copies"] for it in reports)
+
+        wait_until(reports_no_old_copy, self.describe, 120, pause=0.2)
+        others = self.cluster.others(self.node)
+        for node in others:
+            node.set_repair(log_rebuilds=False, scrub_mib_per_second=0)
+            node.fault("drop-page-cache")
+        for node in others:
+            Pages(node, 0).put({pages[len(pages) // 2]: bytes(PAGE_BYTES)})
+        removal = self.cluster.command("node remove", 1, seconds=120)
+        self.assertEqual(removal.returncode, 1, removal.stdout)
+        self.assertIn("may have an old copy", removal.stderr)
