@@ -19,6 +19,7 @@ const MAX_FILE_BYTES: u64 = 64 << 20;
 
 /// A copy's disk counts as hung after as long, however slow it has been.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const BLOCK_BYTES: usize = 4096;
 const WAIT_STEPS: u32 = 30;
 /// More than one, since another disk may be mounted in the place of one that hangs for good.
 const MAX_HUNG_READS_A_FILE: usize = 16;
@@ -87,12 +88,14 @@ fn read_once(path: &Path) -> io::Result<Option<Vec<u8>>> {
 
 /// Whatever fails, the file has its old bytes or the new ones. Only one thread may save a file at a time.
 ///
-/// On a full disk it is overwritten instead, which is as safe for a file of one sector.
+/// On a full disk, a file of one block is overwritten instead.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     let replaced = overwrite(&draft, bytes).and_then(|()| fs::rename(&draft, path));
     match replaced.inspect_err(|_| _ = fs::remove_file(&draft)) {
-        Err(error) if error.kind() == ErrorKind::StorageFull => overwrite(path, bytes)?,
+        Err(error) if error.kind() == ErrorKind::StorageFull && bytes.len() <= BLOCK_BYTES => {
+            overwrite(path, bytes)?
+        }
         replaced => replaced?,
     }
     File::open(path.with_file_name("."))?.sync_all()

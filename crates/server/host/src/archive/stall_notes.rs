@@ -1,10 +1,11 @@
 //! `stalls/db<N>` has what a copy knows of stalled commits. Every call here blocks.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use candor_disk::DatabaseId;
+use candor_process::small_file;
 
 /// Several times what a copy writes at most.
 const MAX_FILE_BYTES: u64 = 4 << 20;
@@ -34,11 +35,6 @@ impl StallNotesFile {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             created => created?,
         }
-        let next = self.path.with_extension("new");
-        let mut file = File::create(&next)?;
-        file.write_all(bytes)?;
-        file.sync_data()?;
-        fs::rename(next, &self.path)?;
-        File::open(&self.folder)?.sync_all()
+        small_file::replace(&self.path, bytes)
     }
 }
