@@ -93,6 +93,8 @@ class Holds(Retaining, ArchiveCase):
         self.cluster = self.restore("restored", "--at", before)
         self.assert_refused("confirm-accounts", "user delete", ANN)
         self.run_ok("database confirm-accounts", "--all")
+        self.assert_refused("under a legal hold", "user delete", ANN)
+        self.run_ok("hold release", ANN)
         self.run_ok("user delete", ANN)
 
 
