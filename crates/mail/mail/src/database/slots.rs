@@ -74,6 +74,11 @@ impl KnownSlots {
         self.table.is_some() || self.read_with == Some(self.has_grown.get())
     }
 
+    /// Then what is saved here may never reach the account's next database.
+    pub fn is_closed(&self, request: &Request, now: Tenure) -> bool {
+        matches!(self.judge(request, now), Verdict::Closed)
+    }
+
     fn judge(&self, request: &Request, now: Tenure) -> Verdict {
         let lists_own_accounts = matches!(
             request.operation,
@@ -186,6 +191,7 @@ impl Database {
             self.commit_point(),
             self.late_changes.last_change_of(address.key()),
         );
+        let position = (self.claims.last_saved(address)).map_or(position, |it| it.max(position));
         (position <= committed.position).then_some(CommitPoint {
             position,
             ..committed

@@ -361,7 +361,10 @@ impl Database {
             return;
         };
         if let Ok(reply) = &mut **result {
-            (self.claims).decide(attempt.id, &job.call.request, reply, attempt.is_quarantined);
+            let request = &job.call.request;
+            let is_read_only =
+                attempt.is_quarantined || self.slots.is_closed(request, attempt.time.tenure());
+            (self.claims).decide(attempt.id, request, reply, is_read_only);
         }
         job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
         (self.load).add_reply(job.call.request.account.key(), job.reply_bytes);

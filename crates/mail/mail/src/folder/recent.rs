@@ -5,6 +5,8 @@
 //! flag again, as RFC 3501 wants of a server that cannot tell. Were it saved before the reply, the
 //! flag could go to nobody.
 
+use std::collections::BTreeMap;
+
 use candor_store::{JobId, Position, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
@@ -18,7 +20,13 @@ const MAX_CLAIMS: usize = 1024;
 
 /// The claims that committed pages do not show yet.
 #[derive(Default)]
-pub(crate) struct Claims(Vec<Claim>);
+pub(crate) struct Claims {
+    open: Vec<Claim>,
+    /// Where the last claim was saved. Accounts share its [`SAVED_SLOTS`] keys.
+    last_saved: BTreeMap<u64, Position>,
+}
+
+const SAVED_SLOTS: u64 = 256;
 
 pub(crate) struct Claim {
     pub account: Address,
@@ -46,13 +54,7 @@ pub(crate) enum Saving {
 impl Claims {
     /// Makes the reply agree with earlier claims, and adds the one that the request asks for. No
     /// other job may run between the one that made the reply and this.
-    pub fn decide(
-        &mut self,
-        job: JobId,
-        request: &Request,
-        reply: &mut Reply,
-        is_quarantined: bool,
-    ) {
+    pub fn decide(&mut self, job: JobId, request: &Request, reply: &mut Reply, is_read_only: bool) {
         let mut decide = |folder, arrivals: &UidSet, first: &mut Uid, is_claiming: bool| {
             let Some(last) = arrivals.max().map(Uid) else {
                 return;
@@ -60,9 +62,9 @@ impl Claims {
             let (account, before) = (&request.account, Uid(last.0.saturating_add(1)));
             *first = self.end(account, folder).max(*first);
             if is_claiming && *first < before {
-                match is_quarantined || self.0.len() >= MAX_CLAIMS {
+                match is_read_only || self.open.len() >= MAX_CLAIMS {
                     true => *first = before,
-                    false => self.0.push(Claim {
+                    false => self.open.push(Claim {
                         account: account.clone(),
                         folder,
                         before,
@@ -115,7 +117,7 @@ impl Claims {
 
     /// The job has ended. Unless it has given its reply, its claim is withdrawn.
     pub fn conclude(&mut self, job: JobId, is_told: bool) {
-        self.0.retain_mut(|claim| {
+        self.open.retain_mut(|claim| {
             let is_own = claim.stage == Stage::Untold(job);
             if is_own {
                 claim.stage = Stage::Told;
@@ -126,41 +128,51 @@ impl Claims {
 
     /// The jobs whose replies hold a claim.
     pub fn untold(&self) -> impl Iterator<Item = JobId> {
-        self.0.iter().filter_map(|claim| match claim.stage {
+        self.open.iter().filter_map(|claim| match claim.stage {
             Stage::Untold(job) => Some(job),
             Stage::Told | Stage::Saved(_) => None,
         })
     }
 
     pub fn has_unsaved(&self) -> bool {
-        self.0.iter().any(|claim| claim.stage == Stage::Told)
+        self.open.iter().any(|claim| claim.stage == Stage::Told)
     }
 
     pub fn save(&mut self, mut save: impl FnMut(&Claim) -> Saving) {
         // A later claim covers the earlier ones of its folder, so it must wait until they are told.
-        for index in (0..self.0.len()).rev() {
-            let claim = &self.0[index];
+        for index in (0..self.open.len()).rev() {
+            let claim = &self.open[index];
             let is_in_the_way = |earlier: &Claim| {
                 matches!(earlier.stage, Stage::Untold(_))
                     && earlier.is_of(&claim.account, claim.folder)
             };
-            if claim.stage == Stage::Told && !self.0[..index].iter().any(is_in_the_way) {
+            if claim.stage == Stage::Told && !self.open[..index].iter().any(is_in_the_way) {
                 match save(claim) {
-                    Saving::Done(end) => self.0[index].stage = Stage::Saved(end),
+                    Saving::Done(end) => {
+                        self.last_saved
+                            .insert(claim.account.key().0 % SAVED_SLOTS, end);
+                        self.open[index].stage = Stage::Saved(end);
+                    }
                     Saving::Later => {}
-                    Saving::Never => _ = self.0.remove(index),
+                    Saving::Never => _ = self.open.remove(index),
                 }
             }
         }
     }
 
+    pub fn last_saved(&self, account: &Address) -> Option<Position> {
+        self.last_saved
+            .get(&(account.key().0 % SAVED_SLOTS))
+            .copied()
+    }
+
     pub fn forget_up_to(&mut self, applied: Position) {
-        (self.0).retain(|claim| !matches!(claim.stage, Stage::Saved(end) if end <= applied));
+        (self.open).retain(|claim| !matches!(claim.stage, Stage::Saved(end) if end <= applied));
     }
 
     /// The UID after the last that is claimed here, or else zero.
     fn end(&self, account: &Address, folder: FolderId) -> Uid {
-        let claim = self.0.iter().rfind(|claim| claim.is_of(account, folder));
+        let claim = self.open.iter().rfind(|claim| claim.is_of(account, folder));
         claim.map_or(Uid(0), |claim| claim.before)
     }
 }

@@ -108,6 +108,8 @@ fn adopt(
     if listing.alias.is_some() {
         return directory::put(pages, address, &listing);
     }
+    // A failover takes the unsaved seconds back, and must not take them from this account's count.
+    expiry::save_served_seconds(pages, now)?;
     let served_seconds = expiry::served_seconds(pages, now)?;
     listing.arrive(head, timeline, skips, served_seconds);
     listing.arrival.lifts_from_own_timeline = level::allows(pages, LEVEL_OF_OWN_LIFTS)?;

@@ -18,9 +18,9 @@ use crate::testing::trio::Trio;
 use crate::*;
 
 const DAY_SECONDS: u64 = 24 * 3600;
-const ATTEMPT: AttemptId = AttemptId(7);
+pub(super) const ATTEMPT: AttemptId = AttemptId(7);
 
-fn order(order: SlotOrder) -> Change {
+pub(super) fn order(order: SlotOrder) -> Change {
     Change::Handover(Epoch(0), HandoverStep::Order(order, Vec::new()))
 }
 
@@ -28,7 +28,7 @@ fn import(import: Import) -> Change {
     Change::Handover(Epoch(0), HandoverStep::Import(ATTEMPT, import))
 }
 
-fn create_table(own: Option<SlotRange>) -> Change {
+pub(super) fn create_table(own: Option<SlotRange>) -> Change {
     let (database, is_settled) = (DatabaseId(0), true);
     order(SlotOrder::Create {
         database,

@@ -18,6 +18,7 @@ mod last_login;
 mod limits;
 mod long_changes;
 mod messages;
+mod moved_counters;
 mod object_ids;
 pub(crate) mod outbox;
 mod owners;
