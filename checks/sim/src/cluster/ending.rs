@@ -64,8 +64,7 @@ impl Cluster {
             !it.identities.has_spares() || it.waits_for_discarded_folder()
         });
         if self.waits_for_discarded_folder() {
-            // Only that wait is excused. The history is still judged.
-            return;
+            self.go_on_without_discarded_folder();
         }
         self.repeat_unfinished_forcing();
         self.set_load(heals_under_load);
@@ -96,6 +95,24 @@ impl Cluster {
             self.totals.hit(Path::EndedIdenticalAndQuiet);
         } else {
             self.check_quarantine();
+        }
+    }
+
+    /// Most often the wait ends when another folder is mounted again. If not, the operator forces.
+    fn go_on_without_discarded_folder(&mut self) {
+        let has_recovered = |it: &Self| !it.identities.has_spares() && it.active().is_some();
+        if !self.run_until(RECOVERY_TIMEOUT, has_recovered) {
+            if !self.swarm.has_operator {
+                // Only clients that log in notice a new timeline.
+                self.set_load(false);
+                self.run_for(STRAGGLERS);
+                (self.swarm.has_operator, self.workload.has_accounts) = (true, false);
+            }
+            self.expect("no forcing is offered", |it| {
+                it.waits_for_discarded_folder() && it.loss().is_some()
+            });
+            self.force(&self.loss().expect("it is offered"));
+            self.expect("the forcing does not help", has_recovered);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::panic;
 
 use candor_replica::{NodeId, WaitReason};
-use candor_sim::cluster::{Cluster, NODES};
+use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::sabotage::Sabotage;
 
 use crate::{PROMPT, SECOND, assert_delivers_within, assert_nothing_is_answered, scenario};
@@ -90,6 +90,30 @@ fn two_former_folders_wait_if_the_newest_mail_may_be_on_their_successors_alone()
         cluster.await_health();
         cluster.discard_spares();
     });
+}
+
+#[test]
+fn a_run_whose_named_folders_were_thrown_away_is_forced_on_and_read_to_its_end() {
+    let mut cluster = Cluster::calm(0);
+    let third = cluster.active().unwrap();
+    let others = Vec::from_iter(NODES.into_iter().filter(|&it| it != third));
+    for &node in &others {
+        cluster.change_folder(node);
+        cluster.start(node);
+        cluster.run_for(SECOND);
+        cluster.await_health();
+    }
+    cluster.kill(third);
+    assert_delivers_within(&mut cluster, others[0], 4 * SECOND);
+    others.into_iter().for_each(|it| cluster.change_folder(it));
+    cluster.discard_spares();
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    assert_nothing_is_answered(&mut cluster, third);
+    let totals = cluster.finish();
+    assert_eq!(
+        [Path::Forced, Path::EndedIdenticalAndQuiet].map(|it| totals.path(it)),
+        [1, 1]
+    );
 }
 
 /// Both passives are asked to take over, and a restore between their claims gives them one epoch.
