@@ -65,11 +65,8 @@ impl Options {
                     "warning: {nodes} did not answer, so the latest logins there are missing"
                 ));
             }
-            query.after = if is_plain {
-                page.users.pop()
-            } else {
-                page.next
-            };
+            // The last name may have passed to an account that lies elsewhere in the list.
+            query.after = page.next.or(page.users.pop().filter(|_| is_plain));
             if query.after.is_none() {
                 return Ok(());
             }
