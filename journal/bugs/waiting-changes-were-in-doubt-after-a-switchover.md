@@ -1,12 +1,14 @@
-# Changes that only waited were in doubt after a switchover (open)
+# Changes that only waited were in doubt after a switchover
 
-**What breaks.** 95 sessions of one account send long STOREs, on a starved machine. The active is suspected and hands over. The STOREs that wait behind are given up,
-after 4 minutes at most, with `BYE [UNAVAILABLE]`. That answer is true, but `NO` would keep the session. `candor-bench neighbours` does not log in again, and stops.
+**What broke.** 95 sessions of one account sent long STOREs, on a starved machine. The active was suspected and handed over. The STOREs that waited behind were given up,
+after 4 minutes at most, with `BYE [UNAVAILABLE]`. That answer is true, but `NO` would keep the session.
 **Found by** the tester of upgrades, and again by the promise check.
 
 **Cause.** A sending that the old active never answered may have run. The new active's `Behind` is given without a look at the receipts, so it cannot end that doubt.
-Why the active was slow to answer pings was not traced.
 
-**No fix was tried.** The new active would have to prove that the change has not run and never will. A mistake there says `NO` to a change that was made, which is worse.
+**Fix.** Before it gives such a change up, the router sends it once more as its *last sending*. If that has to wait too, the active writes a receipt that refuses it. If there is one already,
+the client gets that answer. The receipt holds for every sending, so the `NO` is certain. An older active takes the mark for a hold that has ended, and the client gets `BYE` as before.
 
-**Test.** `a_change_that_only_waited_is_refused_outright_after_a_switchover_too` is expected to fail. It shows the doubt, not the needless switchover.
+**Cost.** About 2 s more before the refusal.
+
+**Tests.** `a_change_that_only_waited_is_refused_outright_after_a_switchover_too`, `a_last_sending_behind_a_long_change_is_refused_with_every_other_sending`, `a_last_sending_of_the_long_change_itself_is_not_refused`.

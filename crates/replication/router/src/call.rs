@@ -7,7 +7,7 @@
 //! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
 //! | `Overtaken` | send again at once with the new position, to show that the client still waits. Not yet again if the deadline is near |
 //! | `Advancing` | send again at once, with a new deadline |
-//! | `Behind` | the same, but for four minutes at most |
+//! | `Behind` | the same, but for four minutes at most. A change that would then be in doubt asks to be refused by receipt |
 //! | `Repairing` | send again at once, as a retry |
 //! | `NotBegun` | like `NotActive`, unless the deadline is near |
 //! | another copy is believed active | send there at once |
@@ -245,7 +245,13 @@ impl Route {
             }
             Err(Refusal::Repairing) => self.retry(call, call.way),
             Err(Refusal::Behind) if now >= call.advanced + MAX_WAIT_BEHIND => {
-                call.fail(Refusal::Unavailable)
+                call.deadline = call.advanced + MAX_WAIT_BEHIND + CALL_TIMEOUT;
+                match call.failure(Refusal::Unavailable) {
+                    Refusal::InDoubt if now < call.deadline => {
+                        self.send(call, Some(HoldId::LAST_SENDING))
+                    }
+                    failure => Step::Done(Err(failure)),
+                }
             }
             Err(Refusal::Behind) => {
                 (call.pause, call.deadline) = (FIRST_RETRY_PAUSE, now + CALL_TIMEOUT);

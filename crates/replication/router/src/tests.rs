@@ -235,9 +235,7 @@ fn a_call_waits_behind_a_long_change_for_minutes_and_is_then_refused_outright() 
     assert_eq!(sender.refuse(Refusal::Behind), TRY_AGAIN);
 }
 
-// Known issue, expected to fail: `Behind` does not say what became of an earlier sending.
 #[test]
-#[should_panic(expected = "its session ends")]
 fn a_change_that_only_waited_is_refused_outright_after_a_switchover_too() {
     let mut sender = Sender::new();
     sent_to(1, sender.refuse(Refusal::Behind));
@@ -247,6 +245,20 @@ fn a_change_that_only_waited_is_refused_outright_after_a_switchover_too() {
         sent_to(2, sender.refuse(Refusal::Behind));
         sender.now += CALL_TIMEOUT / 2;
     }
-    let outcome = sender.refuse(Refusal::Behind);
+    let last = sent_to(2, sender.refuse(Refusal::Behind));
+    assert_eq!(last.hold, Some(candor_mail::HoldId::LAST_SENDING));
+    let outcome = sender.refuse(Refusal::FoundBusy);
     assert_eq!(outcome, TRY_AGAIN, "its session ends");
+}
+
+#[test]
+fn it_stays_in_doubt_if_the_active_writes_no_receipt() {
+    let mut sender = Sender::new();
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sent_to(2, sender.step(Event::ActiveChanged));
+    while sender.now < MAX_WAIT_BEHIND + CALL_TIMEOUT {
+        sent_to(2, sender.refuse(Refusal::Behind));
+        sender.now += CALL_TIMEOUT / 2;
+    }
+    assert_eq!(sender.refuse(Refusal::Behind), IN_DOUBT);
 }
