@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Change, ListedName, Refusal, Uses};
+use candor_mail::{Change, ListedName, Refusal, Uses, expires_by_name_alone};
 use candor_protocol::MailService;
 
 use crate::{Account, Error, Omission, Omitted, Result, Survey};
@@ -71,6 +71,18 @@ fn wanted_uses<'n>(
     if taken != Uses::NONE {
         for folder in &survey.folders {
             let name = &folder.name[..];
+            // It may rest on the name at the source too. Then a rename must save its mail from expiry.
+            if shown(name) == folder.uses
+                && expires_by_name_alone(name, folder.uses, here.values().copied())
+                && survey
+                    .folders
+                    .iter()
+                    .filter(|it| it.uses.has(folder.uses))
+                    .count()
+                    == 1
+            {
+                continue;
+            }
             // A listed use may rest on the folder's name alone, so equal ones are set too.
             if folder.uses.with(shown(name)).with(Uses::usual_for(name)) != Uses::NONE {
                 wanted.push((name, folder.uses));

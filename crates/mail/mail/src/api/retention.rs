@@ -117,3 +117,15 @@ impl RetentionChange {
         matches!(self, Self::PlaceHold | Self::ReleaseHold)
     }
 }
+
+/// Whether a folder with no use of its own gets `uses` by its name, whichever of `names` exist, and then expires.
+pub fn expires_by_name_alone<'n>(
+    name: &str,
+    uses: Uses,
+    names: impl IntoIterator<Item = &'n ListedName>,
+) -> bool {
+    let is_rival = |it: &ListedName| {
+        it.is_folder && it.name != name && it.uses.with(Uses::usual_for(&it.name)).has(uses)
+    };
+    can_expire(uses) && uses == Uses::usual_for(name) && !names.into_iter().any(is_rival)
+}
