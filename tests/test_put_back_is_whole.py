@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-import unittest
 
 from harness import mail
 from harness.disk import BLOCK_BYTES
@@ -51,7 +50,6 @@ class PutBack(SetAsideCase):
         self.succeed("database put-back", 0)
         self.assertEqual(self.mail_in("INBOX"), [later, lost])
 
-    @unittest.expectedFailure
     def test_deleted_mail_stays_away_though_the_copy_had_moved_it(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         self.deliver(ANN, "unwanted")
@@ -61,12 +59,42 @@ class PutBack(SetAsideCase):
         self.succeed("database put-back", 0)
         self.assertEqual(self.mail_in("Work"), [])
 
-    @unittest.expectedFailure
-    def test_undone_flags_are_named(self) -> None:
+    def test_the_mail_of_a_folder_that_was_deleted_since_stays_away_but_for_what_was_lost(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
-        self.deliver(ANN, "important")
-        self.lose_and_force(lambda: self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Flagged)"))
-        self.assertIn(f"{ANN}:", self.cluster.command("database put-back", 0).stdout)
+        self.deliver(ANN, "unwanted")
+        self.do("CREATE Old", "SELECT INBOX", "MOVE 1 Old")
+        lost = mail.message("lost")
+        self.lose_and_force(lambda: self.cluster.living().imap(ANN).ok("APPEND Old", lost))
+        self.do("DELETE Old")
+        self.succeed("database put-back", 0)
+        self.assertEqual(self.mail_in("Old"), [lost])
+
+    def test_a_lost_copy_returns_and_so_does_mail_that_had_been_saved_from_junk(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        copied, saved = self.deliver(ANN, "copied"), self.deliver(ANN, "saved", 3000)
+        self.do("CREATE Junk", "CREATE Work", "SELECT INBOX", "MOVE 2 Junk")
+        self.lose_and_force(lambda: self.do("SELECT INBOX", "COPY 1 Work", "SELECT Junk", "MOVE 1 Work"))
+        for folder in ("INBOX", "Junk"):
+            self.do(f"SELECT {folder}", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.succeed("database put-back", 0)
+        self.assertEqual(self.mail_in("Work"), [copied, saved])
+
+    def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        for number in range(4):
+            self.deliver(ANN, f"old {number}", 1000 * (number + 1))
+        self.do("CREATE Work", "CREATE Doomed", "CREATE Before", "CREATE Spare")
+        on_mail = (r"STORE 1 +FLAGS (\Flagged)", "MOVE 4 Work", r"STORE 3 +FLAGS (\Deleted)", "EXPUNGE")
+        on_folders = ("CREATE Empty", "SUBSCRIBE Work", "DELETE Doomed", "RENAME Before After")
+        self.lose_and_force(lambda: self.do("SELECT INBOX", *on_mail, *on_folders))
+        self.do("SELECT INBOX", r"STORE 2 +FLAGS (\Seen)", "DELETE Spare")
+        done = self.cluster.command("database put-back", 0)
+        self.assertEqual(done.returncode, 1, done.stdout)
+        named = done.stdout.partition("DIFFERENT in the copy: ")[2].splitlines()[0].split(", ")
+        expected = ['the flags of 1 in "INBOX"', '1 moved from "INBOX" to "Work"', '1 expunged from "INBOX"']
+        expected += ['it has the folder "Empty"', 'whether "Work" is subscribed', 'it has no folder "Doomed"']
+        self.assertCountEqual(named, [*expected, '"Before" is called "After"'])
+        self.succeed("database put-back", 0, "--accept-differences")
 
     def test_a_hole_in_the_copys_log_is_a_problem(self) -> None:
         self.start(databases=1, users=1, cache_mib=64).wait_healthy()

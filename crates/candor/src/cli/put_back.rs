@@ -34,7 +34,7 @@ pub struct Arguments {
     // it once you know that it is one person. Nothing was measured: journal/putting-mail-back.md.
     #[arg(long, requires = "user")]
     same_owner: bool,
-    /// Exit with 0 though passwords, aliases or other settings differ from the copy's
+    /// Exit with 0 though settings, folders, flags or the places of messages differ from the copy's
     // Lets the command end once the operator has seen to each difference. Off, since a forcing may have
     // undone those settings. Nothing was measured: journal/bugs/put-back-named-no-lost-setting.md.
     #[arg(long)]
@@ -105,7 +105,7 @@ impl Arguments {
         );
         ensure!(
             differences == 0 || self.accept_differences,
-            "some settings differ from a copy's. Set again those that were undone, and then add --accept-differences"
+            "some settings, folders or flags differ from a copy's. Set again what was undone, or tell those users, and then add --accept-differences"
         );
         Ok(())
     }

@@ -144,6 +144,10 @@ pub enum Query {
     OpenWithSalt { name: String, claims_recent: bool },
     /// `Done`, or the refusal `NoSuchFolder`. It does not wait for a long change that holds the folder. From level 5 on.
     HasFolder { name: String },
+    /// `IdsGiven`. From level 5 on.
+    IdsGiven,
+    /// `StoredIds`, of the first of `uids` that exist. From level 5 on.
+    StoredIds { folder: FolderId, uids: UidSet },
 }
 
 pub const HAS_FOLDER_LEVEL: u64 = 5;

@@ -135,6 +135,11 @@ pub enum Answer {
     FolderCreated(FolderId, u64),
     FoldersWithSalts(Vec<Folder>, Vec<u64>),
     OpenedWithSalt(Opened, u64),
+    IdsGiven(Vec<IdsGiven>),
+    StoredIds {
+        ids: Vec<(Uid, u64)>,
+        next: Option<Uid>,
+    },
 }
 
 /// What has become of an account that existed at some time.

@@ -50,6 +50,7 @@ impl Listing {
             last_login_day: 0,
             folder_skips: self.first_skips,
             timeline: Default::default(),
+            numbering: None,
         };
         for folder in &self.default_folders {
             header.last_folder = id_after(header.last_folder)?;

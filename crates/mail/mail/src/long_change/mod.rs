@@ -117,6 +117,9 @@ pub(crate) fn resume(
     let Intent { receipt: id, task } = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
     mailbox.saving_unix_seconds = advance.saved_unix_seconds;
+    if matches!(task, Task::Append(_)) && level::allows(pages, crate::UID_HISTORY_LEVEL)? {
+        mailbox.header.doubt_numbering();
+    }
     let (booked_bytes, was_applying) = (advance.booked_bytes(), advance.is_applying());
     disk_space::require_step(pages, booked_bytes)?;
     let meter = &mut Meter::with_stride(pages, stride);

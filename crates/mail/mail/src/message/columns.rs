@@ -25,6 +25,18 @@ impl Mailbox<'_> {
         Ok(Answer::SaveDates { dates, next })
     }
 
+    pub fn stored_ids(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: FolderId,
+        uids: &UidSet,
+    ) -> Result<Answer> {
+        let (ids, next) = self
+            .with_closed_folders()
+            .column(pages, folder, uids, |it| it.stored.0)?;
+        Ok(Answer::StoredIds { ids, next })
+    }
+
     pub fn email_ids(
         &self,
         pages: &mut dyn ReadPages,

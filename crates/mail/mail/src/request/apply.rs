@@ -41,7 +41,10 @@ pub(super) fn apply(
         mailbox.id_salt = u64::from(has_object_ids) * mailbox.arrival.skips(now.skips);
         mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
         if has_uid_history {
-            mailbox.header.timeline = mailbox.arrival.timeline(now.timeline);
+            let timeline = mailbox.arrival.timeline(now.timeline);
+            mailbox
+                .header
+                .enter(timeline, mailbox.arrival.skips(now.skips));
         }
         mailbox.invite_sweep(pages, change).map(|()| mailbox)
     };

@@ -184,6 +184,8 @@ pub(crate) fn query(
         &Query::UidHistory { folder } => {
             Answer::UidHistory(open(pages)?.uid_history(pages, folder, timeline)?)
         }
+        Query::IdsGiven => Answer::IdsGiven(open(pages)?.header.ids_given()),
+        Query::StoredIds { folder, uids } => open(pages)?.stored_ids(pages, *folder, uids)?,
         Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
         Query::Marked { folder } => {
             let mailbox = open(pages)?;

@@ -6,7 +6,7 @@ use candor_store::Epoch;
 use super::tagged::{fields, record, variants};
 use super::tails::Tail;
 use crate::{Block, Flags, FolderId, InternalDate, ModSeq, Phase, Scripts, TransferId};
-use crate::{Uid, UidValidity, UploadId, Uses};
+use crate::{IdsGiven, Uid, UidValidity, UploadId, Uses};
 
 /// Never used twice within an account.
 #[derive(Clone, Copy)]
@@ -49,6 +49,20 @@ record! {
         42 => folder_skips: u64,
         /// Level 5. The account's timeline, at its last change.
         53 => timeline: Epoch,
+        /// Level 5. Absent until it changes after a forcing, a restore or a skip.
+        71 => numbering: Option<Numbering>,
+    }
+
+    /// Under what an account gives out the ids of folders and stored messages. Under any other
+    /// timeline or count of skips, the same ids may have gone to other ones.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct Numbering {
+        1 => timeline: Epoch,
+        2 => skips: u64,
+        /// A batch has stored messages since, and its steps know neither.
+        3 => is_unsure: bool,
+        /// How far it had got under the ones before.
+        4 => earlier: Option<IdsGiven>,
     }
 
     /// The size of a list of names.
@@ -107,6 +121,8 @@ record! {
         /// That of the change before, and the UIDNEXT that it left.
         2 => earlier: Epoch,
         3 => uid_next: Uid,
+        /// Likewise. It is zero if it was not noted.
+        4 => highest_modseq: ModSeq,
     }
 
     /// How much of the count of skips a folder has heeded.
@@ -204,4 +220,5 @@ record! {
 }
 
 variants!(Phase { 1 => Discarded, 2 => Filling, 3 => Whole });
+fields!(IdsGiven { 1 => timeline, 2 => skips, 3 => last_folder, 4 => last_stored });
 fields!(Scripts { 1 => names, 2 => active });

@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Address, Change, Folder, ListedName, Refusal, SEPARATOR, Uses, can_expire};
+use candor_mail::{Answer, Operation, Query, Uid};
+use candor_protocol::MailService;
+use candor_store::Epoch;
 
 use super::comparing::is_in;
 use super::fenced::Fenced;
@@ -29,12 +32,28 @@ pub(super) fn those_with_mail_first<'i>(
     let with_mail = BTreeSet::from_iter(gone.iter().map(|it| it.folder.0));
     let mut needed = BTreeSet::new();
     for Folder { name, .. } in folders.iter().filter(|it| with_mail.contains(&it.id.0)) {
-        needed.extend(name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]));
-        needed.insert(name);
+        needed.extend(with_parents(name));
     }
     let mut folders = Vec::from_iter(folders);
     folders.sort_by_key(|it| !needed.contains(it.name.as_str()));
     folders
+}
+
+pub(super) fn with_parents(name: &str) -> impl Iterator<Item = &str> {
+    let parents = name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]);
+    parents.chain([name])
+}
+
+/// Under what `user` notes the folders that it has made for those of `source` in that timeline. The ids
+/// of folders repeat across databases, so another address gets a key of its own.
+pub(super) fn key_of_stand_ins(timeline: Epoch, source: &Address, user: &Address) -> Epoch {
+    if source == user {
+        return timeline;
+    }
+    let hash = blake3::hash(format!("{timeline} {source}").as_bytes());
+    Epoch(u32::from_be_bytes(
+        *hash.as_bytes().first_chunk().expect("a hash is longer"),
+    ))
 }
 
 /// The same folder as it is now, whatever its name.
@@ -106,15 +125,17 @@ pub(super) fn newly_expiring(
     present: &Inventory,
     homes: &BTreeMap<u32, u32>,
 ) -> Vec<String> {
-    let expiring = |side: &Inventory| {
-        let listed = side.names.iter().filter(|it| can_expire(it.uses));
-        let names = BTreeSet::from_iter(listed.map(|it| &it.name));
-        let folders = side.folders.iter().filter(|it| names.contains(&it.name));
-        BTreeMap::from_iter(folders.map(|it| (it.id.0, it.name.clone())))
-    };
     let (then, mut now) = (expiring(old), expiring(present));
     let spared = homes.iter().filter(|(id, _)| !then.contains_key(id));
     spared.filter_map(|(_, home)| now.remove(home)).collect()
+}
+
+/// By id, the names of the folders whose mail can expire.
+pub(super) fn expiring(side: &Inventory) -> BTreeMap<u32, String> {
+    let listed = side.names.iter().filter(|it| can_expire(it.uses));
+    let names = BTreeSet::from_iter(listed.map(|it| &it.name));
+    let folders = side.folders.iter().filter(|it| names.contains(&it.name));
+    BTreeMap::from_iter(folders.map(|it| (it.id.0, it.name.clone())))
 }
 
 /// A listing does not tell whether it was exempted, or only yields its usual use to another folder.
@@ -157,22 +178,31 @@ pub(super) async fn create_folder(
         Err(Refusal::FolderExists) => false,
         created => created.map(|_| true)?,
     };
+    // An earlier run may have made it, and broken off.
+    let is_unused = is_new || is_unused(service, user, folder).await?;
     // If no folder had the use that its name gives, it had been told to have none.
     let usual = Uses::usual_for(&folder.name);
-    if is_new
+    if (is_unused || can_expire(usual))
         && uses == Uses::NONE
         && usual != Uses::NONE
         && !old.names.iter().any(|it| it.uses.has(usual))
     {
         left_out.extend(set_uses(service, user, &folder.name, uses).await?);
-    } else if is_new && listed.is_some_and(may_be_exempt) {
+    } else if listed.is_some_and(may_be_exempt) {
         // A cluster that refuses this has never had exemptions, so nothing is left out.
         set_uses(service, user, &folder.name, uses).await?;
     }
-    if is_new && listed.is_some_and(|it| it.is_subscribed) {
+    if is_unused && listed.is_some_and(|it| it.is_subscribed) {
         service
             .change(user, Change::Subscribe { name: name() })
             .await?;
     }
     Ok(is_new)
+}
+
+/// Whether the present folder of that name has never had mail.
+async fn is_unused(service: &Fenced, user: &Address, folder: &Folder) -> Result<bool, Refusal> {
+    let name = folder.name.clone();
+    let found = service.ask(user, Operation::Query(Query::Folder { name }));
+    Ok(matches!(found.await?, Answer::Folder(it) if it.uid_next == Uid(1)))
 }

@@ -136,7 +136,8 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
 
     let is_made_anew = revival != Revival::NeverDeleted;
     let is_same_timeline = timeline == service.timeline();
-    let stand_ins = now.stand_ins(timeline).await?;
+    let stand_in_key = folders::key_of_stand_ins(timeline, &source, user);
+    let stand_ins = now.stand_ins(stand_in_key).await?;
     let as_it_is_now = |folder: &Folder| {
         let same = find_again(folder, &old, &present, is_same_timeline).filter(|_| !is_made_anew);
         let stand_in = stand_ins.get(&folder.id.0);
@@ -161,7 +162,7 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                         (done.folders_left_out).push((folder.name.clone(), why.to_string()));
                     }
                     Ok(true) => {
-                        let (gone, name) = ((timeline, folder.id), folder.name.clone());
+                        let (gone, name) = ((stand_in_key, folder.id), folder.name.clone());
                         done.folders_created.push(name.clone());
                         (service.change(user, Change::NoteStandIn { gone, name })).await?;
                     }

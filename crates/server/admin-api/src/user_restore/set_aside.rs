@@ -3,20 +3,18 @@
 //! It only adds messages, their folders, and scripts. Like a restore from the archive it doubles
 //! none, so it can be run again.
 
+mod deleted;
+mod open_copy;
 mod parting;
 mod settings;
+mod undone;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_disk::DatabaseId;
-use candor_host::Host;
-use candor_mail::{
-    AccountPart, Address, Answer, INBOX, Offline, Operation, Query, Refusal, Request, Unanswered,
-};
+use candor_mail::{AccountPart, Address, Answer, Folder, INBOX, Query, Refusal};
 use candor_protocol::intake::Budget;
 use candor_replica::NodeId;
-use candor_store::PageId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +27,10 @@ use super::reader::{Message, Reader, unexpected};
 use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
+use parting::Parting;
+use undone::Sides;
 
-const ACCOUNTS_A_REQUEST: usize = 100;
+pub(crate) use open_copy::OpenCopy;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SetAsideCopy {
@@ -237,21 +237,29 @@ async fn put_back_account(
     if !order.dry_run {
         service.begin(user).await?;
     }
-    let (old, present) = inventories(&mut then, &mut now, is_made_anew).await?;
+    let (old, mut present) = inventories(&mut then, &mut now, is_made_anew).await?;
+    let parting = match is_made_anew {
+        true => Parting::default(),
+        false => Parting::find((&mut then, &old), (&mut now, &present)).await?,
+    };
     // The two histories may have given one id to different folders.
-    let as_it_is_now = |it| find_again(it, &old, &present, false).filter(|_| !is_made_anew);
+    let as_it_is_now = |it: &Folder| {
+        let is_common = parting.was_common(it.id) == Some(true);
+        find_again(it, &old, &present, is_common).filter(|_| !is_made_anew)
+    };
     let homes = homes(&old, &present, as_it_is_now);
     let mut gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
-    if !order.with_deleted && !is_made_anew {
-        let parted =
-            parting::first_own_uids((&mut then, &old), (&mut now, &present), &gone).await?;
-        let was_shared = |it: &mut &Message| parted.get(&it.folder.0) > Some(&it.uid);
-        report.deleted = gone.extract_if(.., was_shared).count() as u64;
+    if !order.with_deleted {
+        report.deleted =
+            deleted::take_out((&mut then, &old), &present, &parting, &mut gone).await?;
     }
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
-        if !messages.is_empty() && !order.dry_run && as_it_is_now(folder).is_none() {
+        // A folder that an earlier run has made may have got the same id as the copy's.
+        let is_old = as_it_is_now(folder)
+            .is_some_and(|it| it.name != folder.name || parting.was_common(it.id) != Some(false));
+        if !messages.is_empty() && !order.dry_run && !is_old {
             let uses = uses_of(folder, &old, &present, is_made_anew);
             create_folder(&service, user, folder, uses, &old, &mut report.differences).await?;
         }
@@ -261,6 +269,8 @@ async fn put_back_account(
             report.count(order, message, saving).await?;
         }
     }
+    // This run may have given folders their uses and subscriptions.
+    present.names = now.folders().await?.0;
     // A script that cannot be read must not keep hidden mail out.
     let (mut held, mut scripts) = (Vec::new(), Ok(()));
     for part in AccountPart::ALL {
@@ -273,8 +283,23 @@ async fn put_back_account(
             }
             // It is compared with the settings.
             AccountPart::Namespace => {}
-            // A folder that was made has got its use and its subscription. The others keep today's.
-            AccountPart::Folders | AccountPart::Subscriptions => {}
+            // They are compared with the folders.
+            AccountPart::Subscriptions => {}
+            AccountPart::Folders if is_made_anew => {}
+            AccountPart::Folders => {
+                let (old, present, parting, homes) = (&old, &present, &parting, &homes);
+                let sides = Sides {
+                    old,
+                    present,
+                    parting,
+                    homes,
+                };
+                // What only a comparison needs must not keep mail out.
+                match sides.undone((&mut then, &mut now), &gone).await {
+                    Ok(undone) => report.differences.extend(undone),
+                    Err(error) => _ = report.problem.get_or_insert(error.to_string()),
+                }
+            }
             AccountPart::SpecialUses => {
                 let expiring = newly_expiring(&old, &present, &homes);
                 report.differences.extend(expiring.iter().map(|name| {
@@ -345,77 +370,4 @@ async fn leave_out(
     Err(ApiError::BadRequest(format!(
         "its messages, {count} in all, and any scripts were left out: {why}"
     )))
-}
-
-/// Reads a set-aside copy, on whichever node it lies.
-pub(crate) struct OpenCopy {
-    host: Host,
-    database: DatabaseId,
-    copy: SetAsideCopy,
-    pages: Offline,
-}
-
-impl OpenCopy {
-    async fn new(host: &Host, database: DatabaseId, copy: &SetAsideCopy) -> Result<Self, ApiError> {
-        let read = host
-            .read_set_aside(copy.node, database, &copy.path, &[PageId(0)])
-            .await;
-        let (timeline, _) = read.map_err(ApiError::Archive)?;
-        Ok(Self {
-            host: host.clone(),
-            database,
-            copy: copy.clone(),
-            pages: Offline::new(timeline),
-        })
-    }
-
-    pub async fn query(&mut self, request: &Request, query: &Query) -> Result<Answer, ApiError> {
-        let SetAsideCopy { node, path } = &self.copy;
-        loop {
-            let problem = match self.pages.query(request, query) {
-                Ok(reply) => return Ok(reply.answer),
-                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
-                Err(Unanswered::Needs(wanted)) => {
-                    let read = self
-                        .host
-                        .read_set_aside(*node, self.database, path, &wanted)
-                        .await;
-                    self.pages.load(read.map_err(ApiError::Archive)?.1);
-                    continue;
-                }
-                Err(Unanswered::Broken(problem)) => problem,
-            };
-            return Err(ApiError::Archive(problem));
-        }
-    }
-
-    /// Where the mail of that name lies. The copy is asked first, since a rename may have been undone.
-    async fn first_address(&mut self, admin: &Admin, name: &Address) -> Result<Address, ApiError> {
-        Ok(
-            match Reader::SetAside(self, name).ask(Query::Profile(None)).await {
-                Ok(Answer::Alias(alias)) => alias.account,
-                Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
-                    let meaning = admin.meaning(name).await?;
-                    meaning.alias().map_or(name, |it| &it.account).clone()
-                }
-                // The account's report tells of any damage.
-                _ => name.clone(),
-            },
-        )
-    }
-
-    async fn accounts(&mut self, after: Option<Address>) -> Result<Vec<Address>, ApiError> {
-        let query = Query::Accounts { after };
-        let request = Request {
-            account: "anyone@invalid".parse().expect("a sound address"),
-            incarnation: None,
-            operation: Operation::Query(query.clone()),
-            watch: None,
-        };
-        let Answer::Accounts(mut accounts) = self.query(&request, &query).await? else {
-            return Err(unexpected());
-        };
-        accounts.truncate(ACCOUNTS_A_REQUEST);
-        Ok(accounts)
-    }
 }

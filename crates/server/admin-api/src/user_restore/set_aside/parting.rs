@@ -1,52 +1,79 @@
-//! Where a set-aside copy's folders parted from the database's.
-//!
-//! The database once had every message below that UID, so what it lacks there was deleted. Whatever is
-//! in doubt counts as lost, and is put back.
+//! Where a set-aside copy's account parted from the database's. Both had all that came before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, FolderId, Query, UID_HISTORY_LEVEL, Uid, UidSet};
+use candor_mail::{Answer, FolderId, IdsGiven, ModSeq, Query, UID_HISTORY_LEVEL, Uid, UidSet};
 
 use crate::ApiError;
 use crate::user_restore::comparing::is_in;
 use crate::user_restore::reader::{Inventory, Message, Reader, unexpected};
 
-/// For each folder that has `gone` messages, the lowest UID that only the copy may have given out.
-pub(super) async fn first_own_uids(
-    (then, old): (&mut Reader<'_>, &Inventory),
-    (now, present): (&mut Reader<'_>, &Inventory),
-    gone: &[&Message],
-) -> Result<BTreeMap<u32, Uid>, ApiError> {
-    let (asked, mut parted) = (
-        BTreeSet::from_iter(gone.iter().map(|it| it.folder.0)),
-        BTreeMap::new(),
-    );
-    let Answer::Level(level) = then.ask(Query::Level).await? else {
-        return Err(unexpected());
-    };
-    for folder in present.folders.iter().map(|it| it.id) {
-        if !asked.contains(&folder.0) {
-            continue;
+/// Whatever cannot be told is absent.
+#[derive(Default)]
+pub(super) struct Parting {
+    /// By folder, the lowest UID that only one side may have given out.
+    pub first_own_uids: BTreeMap<u32, Uid>,
+    /// By folder.
+    pub last_common_changes: BTreeMap<u32, ModSeq>,
+    pub common_ids: Option<IdsGiven>,
+}
+
+impl Parting {
+    pub async fn find(
+        (then, old): (&mut Reader<'_>, &Inventory),
+        (now, present): (&mut Reader<'_>, &Inventory),
+    ) -> Result<Self, ApiError> {
+        let mut parting = Self::default();
+        let has_records = matches!(
+            then.ask(Query::Level).await?,
+            Answer::Level(UID_HISTORY_LEVEL..)
+        );
+        if has_records
+            && then.timeline().await? != now.timeline().await?
+            && let Answer::IdsGiven(ours) = then.ask(Query::IdsGiven).await?
+            && let Answer::IdsGiven(theirs) = now.ask(Query::IdsGiven).await?
+        {
+            parting.common_ids = IdsGiven::common(&ours, &theirs);
         }
-        let (alike, first_unlike) = compare(folder, old, present);
-        let recorded = match level >= UID_HISTORY_LEVEL {
-            true => recorded(then, now, folder).await?,
-            false => None,
-        };
-        let uid = (recorded.filter(|&it| it <= first_unlike)).or(alike.max().map(Uid));
-        parted.extend(uid.map(|it| (folder.0, it)));
+        let old_ids = BTreeSet::from_iter(old.folders.iter().map(|it| it.id.0));
+        for folder in present.folders.iter().map(|it| it.id) {
+            if !old_ids.contains(&folder.0) {
+                continue;
+            }
+            let (alike, first_unlike) = compare(folder, old, present);
+            let recorded = match has_records {
+                true => recorded(then, now, folder).await?,
+                false => None,
+            };
+            let (uid, modseq) = recorded.filter(|it| it.0 <= first_unlike).unzip();
+            let uid = uid.or(alike.max().map(Uid));
+            (parting.first_own_uids).extend(uid.map(|it| (folder.0, it)));
+            (parting.last_common_changes).extend(modseq.flatten().map(|it| (folder.0, it)));
+        }
+        Ok(parting)
     }
-    Ok(parted)
+
+    /// Whether both sides have had it in that place.
+    pub fn was_shared(&self, message: &Message) -> bool {
+        self.first_own_uids.get(&message.folder.0) > Some(&message.uid)
+    }
+
+    /// Whether both sides have had the folder.
+    pub fn was_common(&self, folder: FolderId) -> Option<bool> {
+        self.common_ids.map(|it| folder.0 <= it.last_folder.0)
+    }
 }
 
 async fn recorded(
     then: &mut Reader<'_>,
     now: &mut Reader<'_>,
     folder: FolderId,
-) -> Result<Option<Uid>, ApiError> {
+) -> Result<Option<(Uid, Option<ModSeq>)>, ApiError> {
     let query = Query::UidHistory { folder };
     match (then.ask(query.clone()).await?, now.ask(query).await?) {
-        (Answer::UidHistory(old), Answer::UidHistory(present)) => Ok(old.parted_at(&present)),
+        (Answer::UidHistory(old), Answer::UidHistory(present)) => {
+            Ok((old.parted_at(&present)).map(|it| (it, old.last_common_change(&present))))
+        }
         _ => Err(unexpected()),
     }
 }

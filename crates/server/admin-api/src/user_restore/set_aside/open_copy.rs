@@ -1,0 +1,95 @@
+//! Reads a set-aside copy, on whichever node it lies.
+
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_mail::{Address, Answer, Offline, Operation, Query, Refusal, Request, Unanswered};
+use candor_store::PageId;
+
+use super::SetAsideCopy;
+use crate::user_restore::reader::{Reader, unexpected};
+use crate::{Admin, ApiError};
+
+const ACCOUNTS_A_REQUEST: usize = 100;
+
+pub(crate) struct OpenCopy {
+    host: Host,
+    database: DatabaseId,
+    copy: SetAsideCopy,
+    pages: Offline,
+}
+
+impl OpenCopy {
+    pub(super) async fn new(
+        host: &Host,
+        database: DatabaseId,
+        copy: &SetAsideCopy,
+    ) -> Result<Self, ApiError> {
+        let read = host
+            .read_set_aside(copy.node, database, &copy.path, &[PageId(0)])
+            .await;
+        let (timeline, _) = read.map_err(ApiError::Archive)?;
+        Ok(Self {
+            host: host.clone(),
+            database,
+            copy: copy.clone(),
+            pages: Offline::new(timeline),
+        })
+    }
+
+    pub async fn query(&mut self, request: &Request, query: &Query) -> Result<Answer, ApiError> {
+        let SetAsideCopy { node, path } = &self.copy;
+        loop {
+            let problem = match self.pages.query(request, query) {
+                Ok(reply) => return Ok(reply.answer),
+                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
+                Err(Unanswered::Needs(wanted)) => {
+                    let read = self
+                        .host
+                        .read_set_aside(*node, self.database, path, &wanted)
+                        .await;
+                    self.pages.load(read.map_err(ApiError::Archive)?.1);
+                    continue;
+                }
+                Err(Unanswered::Broken(problem)) => problem,
+            };
+            return Err(ApiError::Archive(problem));
+        }
+    }
+
+    /// Where the mail of that name lies. The copy is asked first, since a rename may have been undone.
+    pub(super) async fn first_address(
+        &mut self,
+        admin: &Admin,
+        name: &Address,
+    ) -> Result<Address, ApiError> {
+        Ok(
+            match Reader::SetAside(self, name).ask(Query::Profile(None)).await {
+                Ok(Answer::Alias(alias)) => alias.account,
+                Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
+                    let meaning = admin.meaning(name).await?;
+                    meaning.alias().map_or(name, |it| &it.account).clone()
+                }
+                // The account's report tells of any damage.
+                _ => name.clone(),
+            },
+        )
+    }
+
+    pub(super) async fn accounts(
+        &mut self,
+        after: Option<Address>,
+    ) -> Result<Vec<Address>, ApiError> {
+        let query = Query::Accounts { after };
+        let request = Request {
+            account: "anyone@invalid".parse().expect("a sound address"),
+            incarnation: None,
+            operation: Operation::Query(query.clone()),
+            watch: None,
+        };
+        let Answer::Accounts(mut accounts) = self.query(&request, &query).await? else {
+            return Err(unexpected());
+        };
+        accounts.truncate(ACCOUNTS_A_REQUEST);
+        Ok(accounts)
+    }
+}
