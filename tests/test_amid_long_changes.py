@@ -71,7 +71,8 @@ class FromACopy(SetAsideCase):
             self.assertNotIn(b"last OK", session.input.read()[-100:])
         for node in self.cluster.nodes:
             node.fault("clear")
-        self.assertIn("Put back 3,002 messages", self.succeed("database put-back", 0))
+        said = self.succeed("database put-back", 0, "--accept-differences")
+        self.assertIn('DIFFERENT in the copy: it has the folder "Big"\nPut back 3,002 messages', said)
         reader = self.enterContext(contextlib.closing(self.active().imap(USER)))
         for folder, messages in saved.items():
             found = reader.bodies(folder).values()
