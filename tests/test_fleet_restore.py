@@ -11,6 +11,7 @@ from harness.system import in_parallel, wait_until
 
 class RestoreCase(ArchiveCase):
     databases = 4
+    nodes = 4
 
     def setUp(self):
         super().setUp()
@@ -26,7 +27,7 @@ class RestoreCase(ArchiveCase):
         self.flush()
         self.bucket = MeteredBucket(self.archive.path)
         self.addCleanup(self.bucket.shutdown)
-        self.fleet = RestoringFleet(self.folder / "new", self.bucket, 4, "--archive-key", self.key)
+        self.fleet = RestoringFleet(self.folder / "new", self.bucket, self.nodes, "--archive-key", self.key)
         self.addCleanup(self.fleet.destroy)
         self.cluster.stop()
         self.fleet.etcd.start()
@@ -43,6 +44,31 @@ class RestoreCase(ArchiveCase):
     def reads_of(self, databases):
         reads = dict(self.bucket.reads).items()
         return sum(count for name, count in reads if any(f"/db{it}/" in name for it in databases))
+
+
+class Moved(RestoreCase):
+    nodes = 5
+
+    def test_a_disk_returns_with_only_its_plan_after_both_other_copies_have_moved(self):
+        self.start_nodes(self.fleet.nodes)
+        self.fleet.wait_healthy()
+
+        def holders():
+            return {it["node"] for it in self.fleet.databases()[0]["copies"]}
+
+        first, *others = sorted(holders())
+        node = self.fleet.node(first)
+        for other in others:
+            node.admin("POST", f"/v1/nodes/{other}/drain")
+        wait_until(lambda: holders().isdisjoint(others), "the moves", 180)
+        wait_until(lambda: not any((self.fleet.node(it).data / "db0").exists() for it in others), "the old copies", 180)
+        self.fleet.wait_healthy()
+        node.kill()
+        node.replace_disk()
+        self.fleet.give_plan(node)
+        node.start()
+        self.fleet.wait_healthy()
+        self.assertEqual(self.all_mail(self.fleet), self.saved)
 
 
 class Grown(RestoreCase):

@@ -1,11 +1,15 @@
 """Copies of accounts heed exemptions from expiry, and take no other account's message for a lost one."""
 
 import contextlib
+import os
+import threading
+import unittest
+from unittest import mock
 
 from harness import mail
-from harness.archive import ArchiveCase, moment
+from harness.archive import S3, ArchiveCase, moment
 from harness.cluster import CANDOR, PASSWORD, address
-from harness.moving import names
+from harness.moving import Relay, names
 from harness.sieve import ManageSieve
 from test_put_back import SetAsideCase
 from test_upgrades import Steps
@@ -49,6 +53,47 @@ class Restores(Orders, ArchiveCase):
             with self.session(deleted) as session:
                 self.assertEqual(list(session.bodies().values()), list(messages.values()))
 
+    def test_a_folder_that_a_restore_made_for_another_account_gets_none_of_the_mail(self):
+        self.start(databases=2, users=8)
+        self.flush()
+        deleted, renamed = self.cluster.one_user_per_database().values()
+        with self.session(deleted) as session:
+            session.ok("CREATE Bills")
+            session.ok("APPEND Bills", mail.message("bill"))
+        with self.session(renamed) as session:
+            session.ok("CREATE Other")
+            then = moment()
+            session.ok("DELETE Other")
+        self.order("user restore", renamed, "--at", then)
+        self.order("user delete", deleted)
+        self.order("user rename", renamed, deleted)
+        self.order("user restore", deleted, "--at", then, "--same-owner")
+        self.assertEqual([name for name, found in self.mailbox(deleted).items() if found], ["Bills"])
+
+    def test_an_exemption_is_restored_though_an_app_has_made_the_folder_again(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        self.create("Spam")
+        self.order("user special-use", USER, "Spam", "none")
+        with self.session() as session:
+            session.ok("APPEND Spam", mail.message("wanted"))
+            then = moment()
+            session.ok("DELETE Spam")
+            session.ok("CREATE Spam")
+            session.ok("APPEND Spam", mail.message("new"))
+            self.order("user restore", USER, "--at", then)
+            self.assertEqual([name for name, _, it in names(session, "LIST") if "\\Junk" in it], [])
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can give files away")
+    def test_what_a_restore_by_root_writes_is_the_archive_owners(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        self.cluster.stop()
+        os.chown(self.archive.path, 4321, 4321)
+        self.try_restore("new", "--archive-key", self.key).check_returncode()
+        reserved = self.archive.path / "restores"
+        self.assertEqual([it.stat().st_uid for it in (reserved, *reserved.iterdir())], [4321, 4321])
+
     def test_an_exemption_is_restored_though_another_folder_had_the_use(self):
         self.start(databases=1, users=1)
         self.flush()
@@ -64,6 +109,32 @@ class Restores(Orders, ArchiveCase):
             session.ok('DELETE "Deleted Items"')
             uses = {name: attributes & {"\\Junk", "\\Trash"} for name, _, attributes in names(session, "LIST")}
         self.assertEqual(uses, {"INBOX": set(), "Spam": set(), "Trash": set()})
+
+
+class Reservations(ArchiveCase):
+    place = S3
+
+    def test_a_restore_waits_out_slow_down_for_its_reservation(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        self.cluster.stop()
+        refusals, is_writing = iter(range(5)), threading.Event()
+
+        def note(request):
+            if request.startswith(b"PUT "):
+                is_writing.set()
+            return request
+
+        def meddle(answer):
+            is_refused = is_writing.is_set() and next(refusals, None) is not None
+            is_writing.clear()
+            return b"HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" if is_refused else answer
+
+        relay = Relay(self, f"127.0.0.1:{self.archive.port}", meddle)
+        relay.note = note
+        with mock.patch.dict(os.environ, AWS_ENDPOINT=f"http://{relay.address}"):
+            done = self.try_restore("new", "--archive-key", self.key)
+        self.assertEqual((done.returncode, "not be reserved" in done.stdout, list(refusals)), (0, False, []), done)
 
 
 class BeforeTheFinish(Orders, Steps, ArchiveCase):

@@ -34,7 +34,7 @@ const NOTES: &str = "The result is a new cluster, which cannot reach the old one
 #[derive(clap::Args)]
 #[command(after_help = NOTES)]
 pub struct Options {
-    /// The archive: file:///folder or s3://bucket/prefix. It is only read
+    /// The archive: file:///folder or s3://bucket/prefix. A restore writes only small objects into its restores/
     #[arg(long, value_name = "URL", value_parser = check_archive_url)]
     from: String,
     /// A new or empty folder, on which `candor dev --dir` then serves the mail

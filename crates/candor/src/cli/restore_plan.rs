@@ -13,7 +13,7 @@ use super::{restored_growth, restored_orders};
 
 #[derive(clap::Args)]
 pub struct PlanOptions {
-    /// Have the nodes restore this archive, which is only read: file:///folder or s3://bucket/prefix
+    /// Have the nodes restore this archive: file:///folder or s3://bucket/prefix
     #[arg(long, value_name = "URL", value_parser = check_archive_url, conflicts_with = "databases")]
     restore_from: Option<String>,
     /// The time to restore, such as 2027-01-05T09:30:00Z [default: the latest]

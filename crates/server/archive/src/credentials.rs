@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::{env, fs, io};
+use std::{env, io};
 
+use candor_text::{MAX_SETTINGS_BYTES, Text};
 use configparser::ini::Ini;
 use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
@@ -40,7 +41,8 @@ impl CredentialsFile {
         let mut file = Ini::new_cs();
         // A secret may have `#` and `;` in it.
         file.set_inline_comment_symbols(Some(&[]));
-        (file.read(fs::read_to_string(&self.path)?)).map_err(|_| Unusable::Malformed)?;
+        let text = Text::read(&self.path, MAX_SETTINGS_BYTES)?;
+        (file.read(text.unchecked().to_owned())).map_err(|_| Unusable::Malformed)?;
         // The values go into headers.
         let optional = |name| match file.get(&self.profile, name) {
             Some(it) if !it.bytes().all(|it| it.is_ascii_graphic()) => {
@@ -70,5 +72,26 @@ impl CredentialProvider for CredentialsFile {
                 store: "S3",
                 source: format!("the credentials file {}: {why}", self.path.display()).into(),
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_may_be_in_utf_16_and_have_any_line_ends() {
+        let text = "\u{feff}[default]\raws_access_key_id = id\raws_secret_access_key = key\r";
+        let folder = tempfile::tempdir().unwrap();
+        let (path, profile) = (folder.path().join("credentials"), "default".to_owned());
+        std::fs::write(
+            &path,
+            Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)),
+        )
+        .unwrap();
+        assert_eq!(
+            CredentialsFile { path, profile }.read().unwrap().secret_key,
+            "key"
+        );
     }
 }

@@ -167,7 +167,17 @@ impl Restoring {
         let mut shown = String::new();
         loop {
             let stages = join_all(others.iter().map(|&it| host.restore_stage(it, id))).await;
-            if stages.contains(&Some(Stage::InPlace)) {
+            // The restore may have ended long ago, and the other copies have moved since.
+            let later = host
+                .copies(id)
+                .into_iter()
+                .filter(|it| !nodes.contains(it) && *it != host.me());
+            let later = join_all(later.map(|it| host.restore_stage(it, id))).await;
+            if stages
+                .iter()
+                .chain(&later)
+                .any(|it| *it == Some(Stage::InPlace))
+            {
                 break;
             }
             let unready = (others.iter().zip(stages)).find(|it| it.1 != Some(Stage::Waiting));
