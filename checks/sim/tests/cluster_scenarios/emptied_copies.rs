@@ -173,3 +173,25 @@ fn a_swap_that_lands_late_does_not_let_a_stale_copy_go_on_with_an_emptied_one() 
         },
     );
 }
+
+/// A claim that recalls a closing move after a restore can leave such an entry, if that move is then given up.
+#[test]
+fn a_copy_moves_to_an_empty_node_whose_folder_the_record_still_names() {
+    use super::moves::{NEW, move_copy, moving};
+    moving(|cluster, [active, former, _]| {
+        cluster.set_load(false);
+        let entry = cluster.assignment().members[&former];
+        move_copy(cluster, former, NEW);
+        assert!(cluster.run_until(30 * SECOND, |it| !it.has_files(former)));
+        cluster.kill(active);
+        let expected = cluster.assignment().clone();
+        let mut new = expected.clone();
+        new.version += 1;
+        new.members.insert(former, entry);
+        cluster.land_swap(CoordinatorRequest::Swap { expected, new });
+        cluster.run_for(SECOND);
+        cluster.start(active);
+        cluster.await_health();
+        move_copy(cluster, NEW, former);
+    });
+}

@@ -182,6 +182,7 @@ impl Active {
                     || standing.is_given_up_by(&runs, published);
                 let is_emptied = published == epoch
                     && standing.lacks_past()
+                    && self.assignment.copies.contains(&from)
                     && self.assignment.names_folder(from, standing.folder);
                 let is_admitted = self.ackers.admitted.get(&from) == Some(&standing.instance);
                 // A seed brings all epochs at once, also to a build that cannot mark a partial refill.

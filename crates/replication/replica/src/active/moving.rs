@@ -120,6 +120,8 @@ impl Active {
             next.moving = order.wanted;
             if order.wanted.is_some() {
                 next.move_begun_in = next.version;
+                // An entry from an earlier stay would make the new copy a witness of what it never saw.
+                (next.members).retain(|node, _| self.assignment.copies.contains(node));
             }
             return Some(next);
         }
