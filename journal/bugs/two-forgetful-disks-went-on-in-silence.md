@@ -40,6 +40,7 @@ Below level 5 a node is only asked for an echo, which shows that it runs and so 
 | **Tell the nodes, and the coordinator if they are late** | Built |
 
 **Cost.** One more round trip between nodes for a change that comes through a node with a copy: among three nodes, each one. Replies share their messages.
+A node rewrites its whole note, so one with over 20 copies leaves 0.5 ms for each between two notes. By arithmetic, 200 copies would otherwise write 400 MB between two compactions. That bound has no test.
 If a node freezes while etcd takes no notes, replies wait once for about a second (0.94 s in the simulator), until its link ends. If etcd hangs while a node is down, they wait once for up to 1.5 s.
 
 **Left.** With no third party up, [no design can tell](../what-no-design-keeps.md). And a node's memory ends with its process. So the loss is still silent if that node crashes or is cut off too,

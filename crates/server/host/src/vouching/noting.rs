@@ -26,6 +26,8 @@ const REMEMBER_LEVEL: u64 = 5;
 const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Bounds how fast a node fills etcd.
 const MIN_NOTE_INTERVAL: Duration = Duration::from_millis(10);
+/// A note has up to 70 bytes for each of the node's copies. So this keeps it to 140 KB a second.
+const NOTE_INTERVAL_PER_COPY: Duration = Duration::from_micros(500);
 
 type Commits = BTreeMap<DatabaseId, Lsn>;
 
@@ -162,7 +164,8 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
         if has_heard {
             batch.has_heard.send_replace(());
             if party == Party::Coordinator && host.0.coordinator.is_etcd() {
-                sleep_until(began + MIN_NOTE_INTERVAL).await;
+                let copies = host.0.copies.values().count() as u32;
+                sleep_until(began + MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies)).await;
             }
             continue;
         }
