@@ -105,5 +105,7 @@ fn two_whole_copies_wait_beside_two_empty_ones_after_a_restore_in_a_move() {
         let waiting = cluster.status(active).unwrap().waiting.unwrap();
         assert_eq!(waiting.reason, candor_replica::WaitReason::NewFolders);
         assert!(cluster.has_files(active));
+        assert!(cluster.waits_beside_two_empty_copies());
+        cluster.finish();
     }
 }

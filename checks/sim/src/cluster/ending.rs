@@ -63,7 +63,13 @@ impl Cluster {
         self.expect("a spare stays", |it| {
             !it.identities.has_spares() || it.waits_for_discarded_folder()
         });
-        if self.waits_for_discarded_folder() {
+        let may_wait = |it: &Self| {
+            it.assignment().doubted && it.assignment().closing.is_some() && it.active().is_none()
+        };
+        if may_wait(self) {
+            self.run_until(STRAGGLERS, |it| !may_wait(it));
+        }
+        if self.waits_for_discarded_folder() || self.waits_beside_two_empty_copies() {
             self.go_on_without_discarded_folder();
         }
         self.repeat_unfinished_forcing();

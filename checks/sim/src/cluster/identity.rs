@@ -275,6 +275,22 @@ impl Cluster {
             && self.assignment().members.iter().any(is_discarded)
     }
 
+    /// After a restore, a move's new copy may count as one of two that are empty. Only forcing ends that wait.
+    pub fn waits_beside_two_empty_copies(&self) -> bool {
+        let record = self.assignment();
+        let voters = Vec::from_iter(record.hosts().filter_map(|node| self.status(node)));
+        let empty = voters
+            .iter()
+            .filter(|it| it.log_end == candor_store::Position::START);
+        let mut reasons = voters
+            .iter()
+            .filter_map(|it| Some(it.waiting.as_ref()?.reason));
+        record.doubted
+            && record.closing.is_some()
+            && empty.count() >= 2
+            && reasons.any(|it| it == WaitReason::NewFolders)
+    }
+
     /// What an operator does: where two folders are not the recorded ones, mounts the others.
     fn mend_folders(&mut self) {
         let is_misplaced = |node: &NodeId| {
