@@ -115,7 +115,8 @@ impl Cluster {
                 (self.swarm.has_operator, self.workload.has_accounts) = (true, false);
             }
             self.expect("no forcing is offered", |it| {
-                it.waits_for_discarded_folder() && it.loss().is_some()
+                (it.waits_for_discarded_folder() || it.waits_beside_two_empty_copies())
+                    && it.loss().is_some()
             });
             self.force(&self.loss().expect("it is offered"));
             self.expect("the forcing does not help", has_recovered);
