@@ -17,11 +17,13 @@ class File:
             return os.pread(file.fileno(), length, offset).ljust(length, b"\0")
 
     def write(self, pieces):
-        """Takes bytes by offset."""
-        with open(self.path, "r+b", buffering=0) as file:
-            for offset, data in pieces.items():
-                os.pwrite(file.fileno(), data, offset)
-            os.fsync(file.fileno())
+        """Takes bytes by offset. A log's twin gets them too, or it would undo the damage."""
+        twins = self.path.parent.glob("twin") if self.path.name == "log" else ()
+        for path in (self.path, *twins):
+            with open(path, "r+b", buffering=0) as file:
+                for offset, data in pieces.items():
+                    os.pwrite(file.fileno(), data, offset)
+                os.fsync(file.fileno())
 
     def size(self):
         return self.path.stat().st_size
