@@ -33,12 +33,28 @@ class Twins(ClusterCase):
         self.assertEqual(len(bodies), count + 1)
         self.assertEqual(mail.without_trace(bodies[max(bodies)]), last)
 
+    def test_logs_that_are_overwritten_with_older_ones_outlast_a_crash(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        logs = [node.data / "db0/log" for node in self.cluster.nodes]
+        # As in a later lap, no hole follows the older log's end.
+        older = [log.read_bytes() + b"x" * 200_000 for log in logs]
+        self.cluster.living().lmtp().deliver(USER, mail.message("the last", 60_000))
+        for step in (Node.pause, Node.kill):
+            in_parallel(step, self.cluster.nodes)
+        for log, content in zip(logs, older, strict=True):
+            log.write_bytes(content)
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assertEqual(len(self.cluster.living().imap(USER).bodies()), 1)
+
     def test_they_give_their_room_to_a_disk_that_fills_and_come_back(self) -> None:
         small_disks.mount(self, self.new_cluster(databases=1, users=1), [2048])
         self.cluster.start()
         self.cluster.wait_healthy()
         node = self.cluster.node(1)
         twin = node.data / "db0/twin"
+        os.truncate(node.data / "db0/log", 0)
+        node.lmtp().deliver(USER, mail.message("after a truncation", 1000))
         self.assertTrue(twin.exists())
         small_disks.run("mount", "-o", "remount,size=300m", node.data)
         wait_until(lambda: not twin.exists(), "the twin to go")

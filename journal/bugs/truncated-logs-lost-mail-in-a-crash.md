@@ -10,6 +10,6 @@
 
 **Cost.** The log is written and synced twice. A disk with room holds a second ring for each copy. No format changes, and an older build ignores the file.
 
-**Left.** A disk with under 1 GiB free may have no twin. A twin that begins beside an existing log protects mail only from the next checkpoint on.
+**Left.** A disk with under 1 GiB free may have no twin. The tester of this fix found [five gaps](gaps-in-the-twin.md).
 
 **Tests.** `test_their_mail_outlasts_a_crash_before_anyone_has_looked`, `test_twins`, and `twin::*` of `candor-disk`.

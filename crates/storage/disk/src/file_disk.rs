@@ -19,6 +19,8 @@ use crate::{
     Request, SegmentName, Shortcut,
 };
 
+const TWIN_UPDATE_TIME: Duration = Duration::from_millis(100);
+
 /// Real files below one folder, with direct I/O where the file system allows it.
 pub struct FileDisk {
     folder: PathBuf,
@@ -160,8 +162,9 @@ impl FileDisk {
     ) -> io::Result<()> {
         let began = Instant::now();
         for database in databases {
-            for kind in FileKind::ALL {
-                let path = self.path(FileId { database, kind });
+            let paths = FileKind::ALL.map(|kind| self.path(FileId { database, kind }));
+            let twin = paths[0].with_file_name(twin::TWIN_NAME);
+            for path in paths.into_iter().chain([twin]) {
                 while Handle::is_in_use(&path) {
                     if began.elapsed() >= patience {
                         let problem = format!(
@@ -201,7 +204,7 @@ impl FileDisk {
         let twin = (file.kind == FileKind::Log).then(|| Twin::beside(&path));
         if let Some(twin) = &twin {
             deleted::restore_first_name(&path)?;
-            create |= twin.exists()?;
+            create |= twin.exists();
         }
         let open = OpenFile::new(Handle::open(&path, create)?, twin);
         // A disk may hold more segments than a process can keep open.
@@ -377,6 +380,7 @@ impl Disk for FileDisk {
     }
 
     /// The room of the logs' twins counts as free, and is freed here once the disk has little else.
+    /// A node asks several times a second, so outdated twins are worked on here too.
     fn space(&self) -> Option<DiskSpace> {
         let mut space = DiskSpace::of_folder(&self.folder)?;
         let logs = self.files.logs();
@@ -385,6 +389,8 @@ impl Disk for FileDisk {
             twins.for_each(|(twin, log)| twin.delete(log, "the disk is short of room"));
             return DiskSpace::of_folder(&self.folder);
         }
+        let deadline = Instant::now() + TWIN_UPDATE_TIME;
+        (twins.clone()).for_each(|(twin, log)| twin.update(log, deadline));
         let held_bytes: u64 = twins.map(|(twin, _)| twin.held_bytes()).sum();
         space.free_bytes = space.total_bytes.min(space.free_bytes + held_bytes);
         Some(space)

@@ -38,6 +38,7 @@ pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
 pub use sparse::{SPARSE_MARK, sparse_mark};
+pub use twin::{TWIN_NAME, has_changed_without_twin};
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///

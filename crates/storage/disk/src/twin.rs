@@ -6,6 +6,7 @@
 //! 2. The twin supplies only bytes that the log lacks. One that is stale or half made can therefore
 //!    do no more than a lost write does, which the store bears.
 //! 3. A twin that fails, or whose room is needed, is deleted. A new one begins later.
+//! 4. A twin that is new or stale gets all the log's bytes within seconds.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -15,13 +16,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::handle::{Handle, Harm};
 use crate::{BLOCK_BYTES, Buffer, DiskSpace};
 
 /// No pattern that is meant for log files matches it.
-const NAME: &str = "twin";
+pub const TWIN_NAME: &str = "twin";
 pub(crate) const FREE_BYTES_TO_KEEP: u64 = 512 << 20;
 const FREE_BYTES_TO_BEGIN: u64 = 2 * FREE_BYTES_TO_KEEP;
 const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -34,29 +35,36 @@ pub(crate) struct Twin {
     has_filled_log: Mutex<bool>,
     /// Never held while the disk is used.
     state: Mutex<State>,
-    /// The log was truncated while open, so the twin may be the only file with some mail.
+    /// Where the twin begins to differ from the log, if it may. Held during each write to the twin.
+    outdated_from: Mutex<u64>,
+    /// The log was truncated and is not saved again yet, so the twin may be the only file with some mail.
     is_needed: AtomicBool,
 }
 
 #[derive(Clone)]
 pub(crate) enum State {
     Present(Arc<Handle>),
-    Absent { until: Instant },
+    /// It is being brought up to date.
+    Outdated(Arc<Handle>),
+    Absent {
+        until: Instant,
+    },
 }
 
 impl Twin {
     pub fn beside(log: &Path) -> Self {
         let until = Instant::now();
         Self {
-            path: log.with_file_name(NAME),
+            path: log.with_file_name(TWIN_NAME),
             has_filled_log: Mutex::new(false),
             state: Mutex::new(State::Absent { until }),
+            outdated_from: Mutex::new(0),
             is_needed: false.into(),
         }
     }
 
-    pub fn exists(&self) -> io::Result<bool> {
-        self.path.try_exists()
+    pub fn exists(&self) -> bool {
+        self.path.exists()
     }
 
     pub fn state(&self) -> State {
@@ -65,7 +73,7 @@ impl Twin {
 
     fn handle(&self) -> Option<Arc<Handle>> {
         match self.state() {
-            State::Present(twin) => Some(twin),
+            State::Present(twin) | State::Outdated(twin) => Some(twin),
             State::Absent { .. } => None,
         }
     }
@@ -78,26 +86,85 @@ impl Twin {
         }
         match Handle::open(&self.path, false) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            twin => {
-                let twin = twin?;
-                if fill_gaps(log, &twin)? {
+            Err(error) => {
+                let log_bytes = log.length()?;
+                if fs::metadata(&self.path).is_ok_and(|it| it.is_file() && it.len() > log_bytes) {
+                    return Err(self.cannot_supply(&error));
+                }
+                tracing::warn!("the log does without {}: {error}", self.path.display());
+                _ = fs::remove_file(&self.path);
+            }
+            Ok(twin) => {
+                if fill_gaps(log, &twin).map_err(|it| self.cannot_supply(&it))? {
                     log.sync()?;
                     tracing::warn!("{} has supplied what the log lacked", self.path.display());
                 }
-                *self.state.lock() = State::Present(twin.into());
+                *self.state.lock() = match has_changed_without_twin(&self.path.with_file_name("")) {
+                    true => State::Outdated(twin.into()),
+                    false => State::Present(twin.into()),
+                };
             }
         }
         *has_filled_log = true;
         Ok(())
     }
 
+    fn cannot_supply(&self, error: &io::Error) -> io::Error {
+        let path = self.path.display();
+        io::Error::new(
+            error.kind(),
+            format!("cannot take what it lacks from {path}: {error}"),
+        )
+    }
+
+    /// Works on an outdated twin until the `deadline`.
+    pub fn update(&self, log: &Handle, deadline: Instant) {
+        while Instant::now() < deadline
+            && let State::Outdated(twin) = self.state()
+            && let Some(mut from) = self.outdated_from.try_lock_until(deadline)
+        {
+            match self.update_piece(log, &twin, *from) {
+                Ok(Some(next)) => *from = next,
+                Ok(None) => {
+                    let mut state = self.state.lock();
+                    if matches!(&*state, State::Outdated(it) if Arc::ptr_eq(it, &twin)) {
+                        *state = State::Present(twin);
+                    }
+                }
+                Err(error) => return self.delete(log, &error.to_string()),
+            }
+            MutexGuard::unlock_fair(from);
+        }
+    }
+
+    /// Returns where the next piece begins, unless all is done.
+    fn update_piece(&self, log: &Handle, twin: &Handle, from: u64) -> io::Result<Option<u64>> {
+        let piece = from..log.length()?.max(twin.length()?).min(from + PIECE_BYTES);
+        if piece.is_empty() {
+            return twin.sync().map(|()| None);
+        }
+        let (ours, theirs) = (read(log, &piece)?, read(twin, &piece)?);
+        if self.is_needed_by(log) {
+            return Err(io::Error::other("the log was truncated"));
+        } else if ours[..] != theirs[..] {
+            twin.write(from, &[Arc::new(ours)])?;
+        }
+        Ok(Some(from + PIECE_BYTES))
+    }
+
+    fn is_needed_by(&self, log: &Handle) -> bool {
+        matches!(log.harm(), Ok(Some(Harm::Truncated { .. })))
+            || self.is_needed.load(Ordering::SeqCst)
+    }
+
     /// For a write that the log has taken.
     pub fn write(&self, log: &Handle, bytes: Range<u64>, from: &[Arc<Buffer>]) {
         if matches!(self.state(), State::Absent { until } if until <= Instant::now()) {
             self.note_absence();
-            _ = self.begin(log);
+            _ = self.begin(log, &bytes);
         }
         if let Some(twin) = self.handle() {
+            let _turn = self.outdated_from.lock();
             // The write could give a truncated twin its length back.
             let written = expect_unharmed(&twin).and_then(|()| {
                 twin.grow_ahead(bytes.clone());
@@ -120,10 +187,11 @@ impl Twin {
             }
         });
         of_twin.unwrap_or_else(|error| self.delete(log, &error.to_string()));
-        of_log
+        // After a truncation the store writes on only once it has saved what was lost.
+        of_log.inspect(|()| self.is_needed.store(false, Ordering::SeqCst))
     }
 
-    fn begin(&self, log: &Handle) -> io::Result<()> {
+    fn begin(&self, log: &Handle, first_write: &Range<u64>) -> io::Result<()> {
         let folder = self.path.with_file_name("");
         let has_room =
             DiskSpace::of_folder(&folder).is_none_or(|it| it.free_bytes >= FREE_BYTES_TO_BEGIN);
@@ -131,7 +199,14 @@ impl Twin {
         if has_room && log.is_at(&folder.join(crate::FileKind::Log.name()))? {
             let twin = Handle::open(&self.path, true)?;
             File::open(folder)?.sync_all()?;
-            *self.state.lock() = State::Present(twin.into());
+            let is_log_new = log.is_hole(0..first_write.start)
+                && log.length()? == first_write.end
+                && twin.length()? == 0;
+            *self.outdated_from.lock() = 0;
+            *self.state.lock() = match is_log_new {
+                true => State::Present(twin.into()),
+                false => State::Outdated(twin.into()),
+            };
         }
         Ok(())
     }
@@ -149,9 +224,7 @@ impl Twin {
         let Some(twin) = self.handle() else {
             return;
         };
-        let is_needed = matches!(log.harm(), Ok(Some(Harm::Truncated { .. })))
-            || self.is_needed.load(Ordering::SeqCst);
-        if is_needed && !matches!(twin.harm(), Ok(Some(_))) {
+        if self.is_needed_by(log) && !matches!(twin.harm(), Ok(Some(_))) {
             return;
         }
         self.note_absence();
@@ -168,6 +241,13 @@ impl Twin {
         let until = Instant::now() + BEGIN_AGAIN_AFTER;
         *self.state.lock() = State::Absent { until };
     }
+}
+
+/// Whether the log in a copy's `folder` was written after its twin, as by an older build or another program.
+pub fn has_changed_without_twin(folder: &Path) -> bool {
+    let written = |name| fs::metadata(folder.join(name))?.modified();
+    let times = [crate::FileKind::Log.name(), TWIN_NAME].map(written);
+    matches!(times, [Ok(log), Ok(twin)] if log > twin)
 }
 
 pub(crate) fn expect_unharmed(twin: &Handle) -> io::Result<()> {
@@ -201,15 +281,16 @@ fn fill_gaps(log: &Handle, twin: &Handle) -> io::Result<bool> {
     Ok(has_changed)
 }
 
+fn read(file: &Handle, piece: &Range<u64>) -> io::Result<Buffer> {
+    let mut buffers = [Buffer::zeroed((piece.end - piece.start) as usize)];
+    let present = file.read(piece.start, &mut buffers)?;
+    let [mut buffer] = buffers;
+    buffer[present..].fill(0);
+    Ok(buffer)
+}
+
 fn fill_piece(log: &Handle, twin: &Handle, piece: Range<u64>) -> io::Result<bool> {
-    let read = |file: &Handle| {
-        let mut buffers = [Buffer::zeroed((piece.end - piece.start) as usize)];
-        let present = file.read(piece.start, &mut buffers)?;
-        let [mut buffer] = buffers;
-        buffer[present..].fill(0);
-        io::Result::Ok(buffer)
-    };
-    let (mut ours, theirs) = (read(log)?, read(twin)?);
+    let (mut ours, theirs) = (read(log, &piece)?, read(twin, &piece)?);
     let mut has_changed = false;
     for (block, whole) in ours.chunks_mut(BLOCK_BYTES).zip(theirs.chunks(BLOCK_BYTES)) {
         let kept = block.iter().rposition(|&it| it != 0).map_or(0, |it| it + 1);

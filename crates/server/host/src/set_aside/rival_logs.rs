@@ -1,12 +1,16 @@
 //! A copy's log has two names. A tool that copies a file and renames the copy over it, or a
 //! restore of single files, leaves two files under them. Their records say which is the log.
+//! The same goes for its twin, if another program has overwritten the log in place.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use candor_disk::{BLOCK_BYTES, DiskError, FileId, FileKind, OTHER_LOG_NAMES, Operation};
+use candor_disk::{
+    BLOCK_BYTES, DiskError, FileId, FileKind, OTHER_LOG_NAMES, Operation, TWIN_NAME,
+    has_changed_without_twin,
+};
 use candor_store::Config;
 
 use super::reading::read_contents_with;
@@ -18,10 +22,32 @@ impl SetAside {
     /// other is set aside, unless it has no record that the first lacks.
     pub fn choose_log(&self, config: Config) -> Result<(), DiskError> {
         let (database, kind) = (config.database, FileKind::Log);
-        (OTHER_LOG_NAMES
-            .into_iter()
-            .try_for_each(|it| self.compare_log_with(it, config)))
-        .map_err(|error| DiskError::new(FileId { database, kind }, Operation::Open, error))
+        let compare = |it| self.compare_log_with(it, config);
+        self.prefer_longer_twin(config)
+            .and_then(|()| OTHER_LOG_NAMES.into_iter().try_for_each(compare))
+            .map_err(|error| DiskError::new(FileId { database, kind }, Operation::Open, error))
+    }
+
+    /// The overwritten log keeps its second name, and so is judged like any other rival.
+    fn prefer_longer_twin(&self, config: Config) -> io::Result<()> {
+        let (folder, log) = (self.copy_folder(config.database), FileKind::Log.name());
+        let reach = |name| match read_contents_with(&folder, name, config) {
+            Ok(Contents::Log(end, _)) => Some((end.last.epoch, end.position)),
+            _ => None,
+        };
+        if has_changed_without_twin(&folder)
+            && let Some((of_twin, of_log)) = reach(TWIN_NAME).zip(reach(log))
+            && of_twin > of_log
+        {
+            let twin = folder.join(TWIN_NAME);
+            tracing::warn!(
+                "{} has more than the log, and takes its place",
+                twin.display()
+            );
+            fs::rename(twin, folder.join(log))?;
+            sync(&folder)?;
+        }
+        Ok(())
     }
 
     fn compare_log_with(&self, rival: &str, config: Config) -> io::Result<()> {

@@ -93,3 +93,33 @@ fn a_harmed_twin_is_deleted_and_fails_no_write() {
     assert!(!folder.path("twin").exists());
     folder.assert_log_opens_as([7, 2, 9]);
 }
+
+#[test]
+fn a_twin_that_is_new_or_stale_gets_all_of_the_log() {
+    for is_new in [true, false] {
+        let folder = Folder::new();
+        folder.file("log").write_all_at(&page(8), PAGE).unwrap();
+        match is_new {
+            true => fs::remove_file(folder.path("twin")).unwrap(),
+            false => folder
+                .file("twin")
+                .set_modified(std::time::UNIX_EPOCH)
+                .unwrap(),
+        }
+        let disk = folder.open();
+        put(&disk, LOG, 2, 9);
+        let is_current = |_| {
+            disk.space();
+            fs::read(folder.path("twin")).unwrap() == [1, 8, 9].map(page).concat()
+        };
+        assert!((0..20).any(is_current));
+    }
+}
+
+#[test]
+fn a_whole_log_does_without_a_twin_that_cannot_be_opened() {
+    let folder = Folder::new();
+    fs::remove_file(folder.path("twin")).unwrap();
+    fs::create_dir(folder.path("twin")).unwrap();
+    folder.assert_log_opens_as([1, 2, 3]);
+}
