@@ -13,5 +13,6 @@ The old log goes by the rule for reusing it (I9), only sooner. Its pages and the
 Log that is still needed stays in the ring, and is not copied to a segment for this. Afterwards the copy is like one that was seeded at that position, so no format changed.
 
 The model of kept log was not changed. The simulator has the zeroing, with an age of 3 s (`kept_log::old_log`).
+Six batches of 40 stormy seeds were run once with that age. Two passed. Four stopped at a run that was not quiet in time at its end. In the one that was traced, a large ring was still being zeroed. The regular stormy runs have no zeroing.
 
 A wrong guess: that each passive knows how far the other has got. It hears that only with the next record, so an idle one never zeroed its last log. The active now sends a probe when log grows old.

@@ -141,10 +141,6 @@ impl Cluster {
         Self::settled(seed, |random| Swarm::calm(random).with_short_lived_log())
     }
 
-    pub fn stormy_with_short_lived_log(seed: u64) -> Self {
-        Self::new(seed, |random| Swarm::stormy(random).with_short_lived_log())
-    }
-
     /// A calm cluster before its first activation.
     pub fn unsettled(seed: u64) -> Self {
         Self::new(seed, Swarm::calm)
