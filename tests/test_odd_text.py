@@ -56,7 +56,7 @@ class OddText(ClusterCase):
 
     def assert_found_as_written(self, addresses):
         uid = self.session.ok("APPEND INBOX", b"To: %s\r\n\r\n" % addresses).code("APPENDUID")[1]
-        [found] = self.session.ok("UID SEARCH TO", addresses).parsed("SEARCH")
+        [found] = self.session.ok("UID SEARCH OR DRAFT TO", addresses).parsed("SEARCH")
         self.assertIn(uid, found, addresses)
 
     def test_a_list_of_addresses_is_found_in_each_style_that_mail_apps_have(self):

@@ -6,6 +6,8 @@
 
 **Fix.** A string with punctuation is also sought in the header as it stands.
 
+**A miss.** Inside an OR, the new pair of keys made a count of depth overflow. The fuzzer found that before any release.
+
 **Cost.** The first such search of a folder reads the headers, and a large folder then keeps one more summary.
 
 **Test.** `test_a_list_of_addresses_that_keeps_to_no_style_is_found`.

@@ -147,7 +147,7 @@ impl Open {
                     std::mem::swap(&mut more, &mut self.keys);
                 }
                 self.keys.append(&mut more);
-                self.depth = self.depth.max(depth - 1);
+                self.depth = self.depth.max(depth.saturating_sub(1));
                 return;
             }
         }
