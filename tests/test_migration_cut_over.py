@@ -61,6 +61,19 @@ class CutOver(test_migration_reports.Moving):
         self.cluster.command("user unhide", USER)
         self.assertEqual(list(here.bodies().values()), [mail.message("only copy"), mail.message("came late")])
 
+    def test_so_can_marked_mail_in_a_folder_that_was_empty_or_missing(self):
+        dovecot = self.dovecot()
+        old = dovecot.imap(USER)
+        self.migrate(dovecot)
+        old.ok("CREATE Late")
+        for folder in ("INBOX", "Late"):
+            old.ok(rf"APPEND {folder} (\Deleted)", mail.message(folder))
+        self.assertEqual(self.migrate(dovecot), (0, "identical"))
+        here = self.node.imap(USER)
+        for command in ("SELECT INBOX", "CLOSE", "SELECT Late", "CLOSE"):
+            here.ok(command)
+        self.assertIn("put back: 2,", self.cluster.command("user unhide", USER).stdout)
+
     def incomplete_maildir(self):
         maildir = self.folder / "Maildir"
         for directory in ("cur", ".Unmounted"):

@@ -4,6 +4,7 @@ import contextlib
 
 import test_migration_reports
 from harness import mail
+from harness.cluster import address
 from harness.pop3 import Pop3, dovecot_with_pop3
 from test_migration_reports import MAILDIR, USER
 
@@ -56,11 +57,20 @@ class Uidls(test_migration_reports.Moving):
         self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
         self.assertIn("POP3 clients will download them", str(self.report["left_out"]))
         self.assertIn("pop3_deleted_flag", self.cluster.command("user export", USER, self.folder / "out").stdout)
+        self.cluster.command("migrate", address(1), "--from", f"maildir:{self.folder / 'out'}").check_returncode()
+        self.assertEqual(uidls(self.node.entry["pop3"], address(1)), [offered])
 
         here = self.node.imap(USER)
         for command in ("SELECT INBOX", "STORE 3 -FLAGS (Popped)"):
             here.ok(command)
         self.assertEqual([int(it[:8], 16) for it in uidls(self.node.entry["pop3"])], [2, 3])
+
+    def test_nothing_is_withheld_if_equal_headers_leave_open_which_message_it_is(self):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\npop3_uidl_format = UID%u-%v\n")
+        for flags in ("(Popped)", "(Work)"):
+            dovecot.imap(USER).ok(f"APPEND INBOX {flags}", f"Subject: same\r\n\r\n{flags}\r\n".encode())
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "renumbered"))
+        self.assertEqual(len(uidls(self.node.entry["pop3"])), 2)
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):

@@ -6,7 +6,8 @@
 
 **Cause.** A pass hid what it took out of a folder, but a flag is not taken out. Without `--final`, nothing tells a purge's marks from the user's own.
 
-**Fix.** The step that gives a message `\Deleted` also hides a copy of it, in the same transaction. So does a later pass's step that adds a message with that flag.
+**Fix.** The step that gives a message `\Deleted` also hides a copy of it, in the same transaction. A later pass adds a new message without that flag, and then sets it.
+At first the database decided that by the folder's UIDNEXT. A tester found that this missed folders that had been empty or missing.
 `candor user unhide` brings it back.
 
 **Not chosen.** Leaving the flag out would undo the user's own deletions at every cut-over.

@@ -6,6 +6,7 @@
 
 **Fix.** With `--uidls-from`, a pass marks the messages that the source's POP3 does not list, among the stored UIDLs. POP3 leaves them out while they have any keyword.
 The pass does that only if one keyword is on all of them and on no other, and only before the cut-over. So a purged source, or a message that went meanwhile, hides nothing.
+Nor does it if equal headers leave open which message is listed. An export keeps the marks in `candor-pop3-withheld`. A tester found both gaps in the first fix.
 
 **Not chosen.** Storing the keyword itself. Several may fit, and a wrong one would hide new mail.
 

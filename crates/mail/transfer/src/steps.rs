@@ -4,12 +4,14 @@ use bytes::Bytes;
 use candor_mail::{
     Answer, Change, FolderId, MAX_BLOCKS, MAX_STEP_BYTES, MAX_STEP_MESSAGES, ModSeq,
 };
-use candor_mail::{NewMessage, PIECE_BYTES, Step, TransferId, Uid, Update, UploadId};
+use candor_mail::{Flags, NewMessage, PIECE_BYTES, Phase, Step, TransferId, Uid, Update, UploadId};
 use candor_mime::Scanner;
 use candor_pack::Packer;
 use candor_protocol::MailService;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::OnceCell;
 
+use crate::account::folder_names;
 use crate::pump::off_thread;
 use crate::{Account, Mail, Result, Sink, Summary};
 
@@ -20,6 +22,8 @@ const STEPS_AT_ONCE: usize = 8;
 pub(crate) struct Steps<S> {
     pub account: Account<S>,
     transfer: TransferId,
+    /// Whether a pass had opened some folder of the account before this one closed any. It may be in use then.
+    is_later_pass: OnceCell<bool>,
 }
 
 pub(crate) struct ClosedFolder<'s, S> {
@@ -33,14 +37,28 @@ impl<S: MailService> Steps<S> {
         Self {
             account: account.clone(),
             transfer: TransferId(getrandom::u64().expect("the system has random numbers")),
+            is_later_pass: OnceCell::new(),
         }
     }
 
     pub async fn take(&self, step: Step) -> Result<Answer> {
+        if matches!(step, Step::Begin { .. } | Step::Discard { .. }) {
+            (self
+                .is_later_pass
+                .get_or_try_init(|| self.finds_earlier_pass()))
+            .await?;
+        }
         let transfer = self.transfer;
         self.account
             .change(Change::Transfer { transfer, step })
             .await
+    }
+
+    async fn finds_earlier_pass(&self) -> Result<bool> {
+        let names = folder_names(&self.account.names().await?);
+        let origins = self.account.origins(&names).await?;
+        let mut transfers = origins.iter().filter_map(|it| it.transfer);
+        Ok(transfers.any(|it| it.phase == Phase::Whole || it.uid_next > Uid(1)))
     }
 
     async fn take_all(&self, steps: Vec<Step>) -> Result<()> {
@@ -70,7 +88,11 @@ impl<S: MailService> ClosedFolder<'_, S> {
         self.steps.take_all(steps.collect()).await
     }
 
-    async fn add(&self, mails: Vec<Mail>) -> Result<()> {
+    async fn add(&self, mut mails: Vec<Mail>) -> Result<()> {
+        let marks = match self.steps.is_later_pass.get() {
+            Some(false) => Vec::new(),
+            _ => put_off_marks(&mut mails),
+        };
         let mut messages: Vec<_> = off_thread(|| mails.into_iter().map(prepare).collect()).await;
         for (.., message) in &mut messages {
             self.upload_start(message).await?;
@@ -79,7 +101,7 @@ impl<S: MailService> ClosedFolder<'_, S> {
             let folder = self.id;
             self.steps.take(Step::Add { folder, messages }).await?;
         }
-        Ok(())
+        self.update(marks).await
     }
 
     /// Leaves the message with one piece at most.
@@ -136,6 +158,32 @@ pub(crate) fn group<T>(items: Vec<T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec
         }
     }
     groups
+}
+
+/// Takes `\Deleted` off new messages, and returns the updates that set it. The database hides a copy of
+/// each message that gets that flag.
+fn put_off_marks(mails: &mut [Mail]) -> Vec<Update> {
+    let put_off = |it: &mut Summary| {
+        let Summary {
+            uid,
+            modseq,
+            flags,
+            date,
+            ..
+        } = it.clone();
+        it.flags.system &= !Flags::DELETED;
+        Update {
+            uid,
+            modseq,
+            flags,
+            date,
+        }
+    };
+    let summaries = mails.iter_mut().map(|it| &mut it.summary);
+    summaries
+        .filter(|it| it.flags.has(Flags::DELETED))
+        .map(put_off)
+        .collect()
 }
 
 /// Scans and packs it as a delivery would. All of it is in the last piece.

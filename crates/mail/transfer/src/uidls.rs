@@ -204,7 +204,8 @@ impl<S: MailService> Account<S> {
         }
         let mut unnamed = BTreeSet::from_iter(inventory.iter().map(|it| it.uid));
         let mut rest = &inventory[..];
-        while missing > 0
+        let mut has_guessed = false;
+        while !by_header.is_empty()
             && let batch @ [_, ..] = take_batch(&mut rest)
         {
             let mut mails = self.read_from(inbox.id, false, batch).await?;
@@ -214,10 +215,10 @@ impl<S: MailService> Account<S> {
                     (blake3::Hasher::new(), mail.content.split(|&it| it == b'\n'));
                 (lines.take_while(|it| !matches!(*it, b"" | b"\r")))
                     .for_each(|it| add_header_line(&mut hasher, it));
-                if let Some(name) = by_header
-                    .get_mut(&hasher.finalize())
-                    .and_then(VecDeque::pop_front)
-                {
+                let names = by_header.get_mut(&hasher.finalize());
+                // Then an earlier message with the same header may have taken its name.
+                has_guessed |= names.as_ref().is_some_and(|it| it.is_empty());
+                if let Some(name) = names.and_then(VecDeque::pop_front) {
                     kept.insert(mail.summary.uid, name.into());
                     unnamed.remove(&mail.summary.uid);
                     missing -= 1;
@@ -227,6 +228,7 @@ impl<S: MailService> Account<S> {
         // After the cut-over, POP3 may lack a message because the source is being purged.
         if !is_cut_over
             && missing == 0
+            && !has_guessed
             && is_told_by_a_keyword(&all, &unnamed)
             && matches!(
                 self.query(Query::Level).await?,

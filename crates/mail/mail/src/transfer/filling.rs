@@ -40,15 +40,10 @@ impl Transfer<'_, '_> {
         self.mailbox.require_room(charge)?;
         disk_space::require(pages, disk_bytes + charge.overhead_bytes)?;
         let mut edit = FolderEdit::new(self.mailbox.tree()?, folder, folder.highest_modseq);
-        let (is_later_pass, mut marked) = (origin.uid_next > Uid(1), Vec::new());
         for (uid, modseq, flags, message) in new {
             let entry = self.mailbox.store(pages, message, flags, modseq)?;
-            if is_later_pass && entry.flags.has(Flags::DELETED) {
-                marked.push((uid, entry.clone()));
-            }
             edit.at(modseq).place(pages, uid, entry)?;
         }
-        self.hide_copies(pages, id, marked)?;
         self.conclude(pages, edit)
     }
 

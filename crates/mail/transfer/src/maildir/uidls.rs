@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use candor_mail::{INBOX, Refusal, Uid};
+use candor_mail::{Answer, INBOX, Query, Refusal, Uid};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{WITHHELD, usual};
+use candor_protocol::pop3::uidls::{WITHHELD, WITHHELD_LEVEL, decode, usual};
 
 use super::format::{UID_LIST, parse_uidls};
 use super::survey::survey;
@@ -13,12 +13,19 @@ use super::{Directory, Draft, UidList};
 use crate::pump::off_thread;
 use crate::{Account, Error, Excluded, Omission, Omitted, Result};
 
+/// The messages that POP3 does not offer, in the form of one part of the stored UIDLs. Dovecot ignores it.
+const WITHHELD_LIST: &str = "candor-pop3-withheld";
+
 /// After a pass. A name that is kept already stays.
 pub async fn bring_uidls(
     root: PathBuf,
     account: &Account<impl MailService>,
 ) -> Result<Option<Omission>> {
-    let text = off_thread(move || list_of_inbox(&Directory::root(&root)?)).await?;
+    let read = move || {
+        let root = Directory::root(&root)?;
+        Result::Ok((list_of_inbox(&root)?, root.read(WITHHELD_LIST)?))
+    };
+    let (text, withheld) = off_thread(read).await?;
     let mut kept = parse_uidls(&text.unwrap_or_default());
     if kept.is_empty() {
         return Ok(None);
@@ -29,6 +36,14 @@ pub async fn bring_uidls(
         .folder
         .uid_validity;
     kept.retain(|&uid, name| name.as_bytes() != usual(validity, uid));
+    if let Some(list) = withheld
+        && matches!(
+            account.query(Query::Level).await?,
+            Answer::Level(WITHHELD_LEVEL..)
+        )
+    {
+        kept.extend(decode(validity, &list).unwrap_or_default());
+    }
     if kept.is_empty() {
         return Ok(None);
     }
@@ -77,5 +92,11 @@ pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Re
     let text = String::from_iter(lines.map(|it| with_uidl(it).unwrap_or_else(|| it.into())));
     // A salvage goes on if this fails, so the list must stay whole.
     (fs::write(&next, text).and_then(|()| fs::rename(&next, &path))).map_err(Error::file(&path))?;
-    Ok(kept.values().any(|it| **it == *WITHHELD))
+    let withheld = kept.iter().filter(|it| **it.1 == *WITHHELD);
+    let lines = String::from_iter(withheld.map(|(uid, _)| format!("{} \n", uid.0)));
+    if !lines.is_empty() {
+        let path = draft.path().join(WITHHELD_LIST);
+        fs::write(&path, format!("1 {}\n{lines}", validity.0)).map_err(Error::file(&path))?;
+    }
+    Ok(!lines.is_empty())
 }
