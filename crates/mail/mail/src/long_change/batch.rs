@@ -15,8 +15,8 @@ use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::marks::Mark;
 use crate::folder::validity;
-use crate::job::meter::{CHANGE_WORK, WriteMeter};
-use crate::job::{Result, Stop, Time};
+use crate::job::meter::{CHANGE_WORK, Meter, WriteMeter};
+use crate::job::{Result, Stop, Stride, Time};
 use crate::message::{flags, stored, uploads};
 use crate::schema::{Batch, Charge, keys};
 use crate::{
@@ -52,8 +52,10 @@ impl Batch {
         disk_space::require(pages, disk_bytes)?;
         let tree = mailbox.ensure_tree(pages)?;
         let (spool, uploaded) = new.spool;
-        uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
-        uploads::claim(pages, tree, spool, spooled_bytes(&messages))?;
+        if mailbox.holding.is_none() {
+            uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
+            uploads::claim(pages, tree, spool, spooled_bytes(&messages))?;
+        }
         for (upload, bytes) in messages.iter().filter_map(|message| message.uploaded) {
             uploads::claim(pages, tree, upload, bytes)?;
         }
@@ -67,7 +69,34 @@ impl Batch {
         Ok((batch, disk_bytes))
     }
 
+    /// Beside another long change, a batch is added in one step or waits. Its whole `spool` is in the call.
+    pub fn add_at_once(
+        &self,
+        pages: &mut dyn WritePages,
+        mut mailbox: Mailbox,
+        spool: &Bytes,
+        stride: Stride,
+    ) -> Result<Answer> {
+        match self.add_some(
+            &mut Meter::with_stride(pages, stride),
+            &mut mailbox,
+            Some(spool),
+        )? {
+            Progress::Done => self.answer(pages, &mailbox),
+            Progress::More => Err(Stop::Unfinished),
+        }
+    }
+
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
+        self.add_some(pages, mailbox, None)
+    }
+
+    fn add_some(
+        &self,
+        pages: &mut WriteMeter,
+        mailbox: &mut Mailbox,
+        spool: Option<&Bytes>,
+    ) -> Result<Progress> {
         let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
         let last = self
             .first
@@ -91,7 +120,7 @@ impl Batch {
                 break;
             }
             pages.charge(2 * CHANGE_WORK + message.flags.keywords.len());
-            let new = self.unspool(pages, tree, message, &mut offset)?;
+            let new = self.unspool(pages, (tree, spool), message, &mut offset)?;
             let mut entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
             let uid = Uid(self.first.0 + (done.len() + index) as u32);
             // A step does not know the count of skips. But no other message is ever in this place.
@@ -103,7 +132,7 @@ impl Batch {
                 uploads::release(pages, tree, upload)?;
             }
         }
-        if progress == Progress::Done {
+        if progress == Progress::Done && spool.is_none() {
             uploads::release(pages, tree, self.spool)?;
         }
         edit.finish(pages, &mut mailbox.header)?;
@@ -121,13 +150,16 @@ impl Batch {
     fn unspool(
         &self,
         pages: &mut dyn WritePages,
-        tree: Tree,
+        (tree, spool): (Tree, Option<&Bytes>),
         message: &BatchMessage,
         offset: &mut u64,
     ) -> Result<NewMessage> {
         let (start, key, mut bytes) = (*offset, keys::upload(self.spool), Vec::new());
         *offset += spooled_bytes(std::slice::from_ref(message));
-        stored::read_value(pages, Value::new(tree, &key), start..*offset, &mut bytes)?;
+        match spool {
+            Some(spool) => bytes.extend(&spool[start as usize..*offset as usize]),
+            None => stored::read_value(pages, Value::new(tree, &key), start..*offset, &mut bytes)?,
+        }
         let mut last_piece = Bytes::from(bytes);
         Ok(NewMessage {
             prefix: Bytes::new(),

@@ -15,15 +15,12 @@ use crate::schema::{
 use crate::schema::{Intent, keys, records};
 use crate::{Address, Change, FolderId, Refusal, Uid, canonical_name};
 
-/// So much can be spooled and copied out again in one transaction.
-const MAX_PASSING_BATCH_BYTES: usize = crate::PIECE_BYTES / 4;
-
 impl Change {
     /// Whether it is tried beside a long change, rather than after it.
     pub(crate) fn may_pass_long_change(&self) -> bool {
         self.source_folder().is_some()
             || matches!(self, Self::AppendBatch { batch, .. }
-                if batch.spool.1 == 0 && batch.end_of_spool.len() <= MAX_PASSING_BATCH_BYTES)
+                if batch.spool.1 == 0)
             || matches!(
                 self,
                 Self::Append { .. }

@@ -165,17 +165,13 @@ pub(super) fn apply(
         &Change::NoteSending { id, step } => {
             return open(pages)?.note_sending(pages, id, step).map(Some);
         }
-        Change::AppendBatch { folder, batch } => {
+        Change::AppendBatch { folder, batch: new } => {
             let mut mailbox = open(pages)?;
-            let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, batch, now)?;
-            // Beside another long change, it is made in this one step or waits.
+            let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, new, now)?;
             if mailbox.holding.is_some() {
-                return begin_at(
-                    pages,
-                    mailbox,
-                    Task::Append(batch),
-                    Advance::admitted(bytes),
-                );
+                return batch
+                    .add_at_once(pages, mailbox, &new.end_of_spool, stride)
+                    .map(Some);
             }
             long_change::put_off(
                 pages,

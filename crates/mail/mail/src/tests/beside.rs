@@ -235,9 +235,22 @@ fn a_small_batch_goes_on_beside_a_copy_unless_its_folder_is_held() {
     assert_eq!(append_two_beside_a_copy(10, "Copies"), None);
 }
 
+#[test]
+fn a_large_batch_goes_on_beside_a_copy_too() {
+    let (mut lone, inbox) = with_mail();
+    let messages = [400_000, 500_000].map(message);
+    let batch = lone.spool(ANN, "Other", &messages);
+    begin(&mut lone, copy(inbox, set(EVERY), "Copies", false));
+    beside(&mut lone, Operation::Change(batch)).expect("it waits");
+    let other = lone.open(ANN, "Other").folder.id;
+    for (uid, message) in (2..).zip(messages) {
+        assert!(lone.content(ANN, other, uid, 0) == message.last_piece);
+    }
+}
+
 // Known issue, expected to fail: a mailbox has one long change at a time.
 #[test]
 #[should_panic(expected = "it waits")]
-fn a_large_batch_goes_on_beside_a_copy_too() {
-    append_two_beside_a_copy(400_000, "Other").expect("it waits");
+fn so_does_a_batch_that_is_a_long_change_itself() {
+    append_two_beside_a_copy(900_000, "Other").expect("it waits");
 }
