@@ -100,6 +100,12 @@ impl MigrationPass<'_> {
                 .fill(source, steps, folder, plan.keeps_all, &mut outcome)
                 .await;
             filled.map_err(Error::in_folder(&name))?;
+            // Its mail may have shown that an earlier account had its UIDVALIDITY from another source.
+            if (folder.here.as_ref().and_then(|it| it.transfer))
+                .is_some_and(|it| it.uid_next.0 == 1)
+            {
+                folder.here = account.origins(std::slice::from_ref(&name)).await?.pop();
+            }
             if let Some(here) = &folder.here
                 && source_validity(here) != here.folder.uid_validity
             {

@@ -111,7 +111,7 @@ impl crate::AccountHead {
 }
 
 impl FolderState {
-    fn renumber(&mut self, fresh: UidValidity) {
+    pub fn renumber(&mut self, fresh: UidValidity) {
         match &mut self.origin {
             None => self.raised_validity = Some(fresh),
             Some(origin) => {

@@ -200,6 +200,17 @@ record! {
         2 => is_all: bool,
         /// An account's history may have been given up, or never recorded, and its UIDs with it.
         3 => is_doubtful: bool,
+        /// Level 5. These are spent only for another source. Oldest first.
+        4 => samples: Vec<SourceSample>,
+    }
+
+    /// What a source's UIDVALIDITY stood for, when a transfer first filled a folder with it.
+    #[derive(Clone, Copy, PartialEq)]
+    struct SourceSample {
+        1 => validity: UidValidity,
+        /// The UIDs of the first and the last message, each with a hash of its date and size.
+        2 => first: (Uid, u32),
+        3 => last: (Uid, u32),
     }
 
     /// The names that folders have given up.

@@ -132,16 +132,19 @@ impl Record for Conversion {}
 impl Record for PasswordWalk {}
 
 impl Former {
-    /// Drops the oldest lines that would make it spill, even once it is marked.
+    /// Drops the oldest samples, and then lines, that would make it spill, even once it is marked.
     pub(crate) fn trim(&mut self) {
         const MARK_BYTES: usize = 3;
-        while !self.earlier_lines.is_empty() {
+        while !(self.spent.samples.is_empty() && self.earlier_lines.is_empty()) {
             let mut bytes = Vec::new();
             self.encode(&mut bytes);
             if bytes.len() + MARK_BYTES <= MAX_INLINE_BYTES {
                 break;
             }
-            self.earlier_lines.remove(0);
+            match self.spent.samples.is_empty() {
+                true => _ = self.earlier_lines.remove(0),
+                false => _ = self.spent.samples.remove(0),
+            }
         }
     }
 }

@@ -74,6 +74,7 @@ impl Reader<'_> {
             listed: self.list(|from| from.take().map(UidValidity))?,
             is_all: self.take()?,
             is_doubtful: self.take()?,
+            samples: Vec::new(),
         })
     }
 

@@ -8,6 +8,7 @@ mod filling;
 pub(crate) mod hidden;
 pub(crate) mod origin;
 pub(crate) mod past_transfers;
+mod samples;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
@@ -292,6 +293,9 @@ impl Transfer<'_, '_> {
             modseq: folder.highest_modseq,
             ..origin
         });
+        if origin.uid_next == Uid(1) {
+            self.compare_with_earlier_sources(pages, &mut folder, origin)?;
+        }
         self.save(pages, &before, &folder)
     }
 

@@ -48,6 +48,8 @@ impl Spent {
             let spent = Past::read(pages, tree)?.spent_in(listing.arrival.timeline(timeline));
             self.is_all |= spent.is_all;
             self.is_doubtful |= spent.is_doubtful;
+            self.samples.retain(|it| !spent.samples.contains(it));
+            self.samples.extend(spent.samples);
             for stored in spent.listed {
                 self.insert(stored);
                 self.insert(listing.validity(stored, timeline));
