@@ -96,7 +96,12 @@ pub(super) fn uses_of(
         }
         uses = uses.without(other.uses.without(had));
     }
-    uses
+    // It may have rested on the name. Then a rename must save its mail from expiry, as before.
+    let names = old.names.iter().chain(&present.names);
+    match candor_mail::expires_by_name_alone(&folder.name, uses, names) {
+        true => Uses::NONE,
+        false => uses,
+    }
 }
 
 /// Gives its old uses to each folder that would expire now and did not then, such as a default folder of its name.
