@@ -12,6 +12,7 @@ from typing import Any
 from . import mail
 from .accounts import AccountSteps
 from .archive import moment
+from .clock import Clock
 from .lmtp import LmtpError
 from .pop3 import Pop3
 from .retention import kept_mail
@@ -21,6 +22,7 @@ from .system import in_parallel
 ADDRESSES = [f"{it}@example.test" for it in ("ann", "bob", "cyd", "dot", "eli", "fay")]
 TRASH_SECONDS = 4
 MAX_DATABASES = 4
+EXTRA_CLOCK_SPEED = 2
 SOURCE_VALIDITY = 1_600_000_000
 SCRIPT = 'require ["fileinto", "mailbox"]; if header :contains "subject" "filed" { fileinto :create "Work"; }'
 
@@ -37,7 +39,6 @@ class Account:
     old_password: str = "never-set"
     is_suspended: bool = False
     is_held: bool = False
-    held_since: float = 0
     # The folder of each subject, and a time before it came there.
     messages: dict[str, tuple[str, float]] = field(default_factory=dict)
     kept: set[str] = field(default_factory=set)
@@ -64,11 +65,17 @@ class Lives(AccountSteps):
         self.owners: dict[str, Account] = {}
         self.meanings: dict[tuple, str] = {}
         self.numbers = itertools.count(1)
+        self.clock = Clock(folder)
+        # The log's times are in order again from then on, after the clock has been ahead.
+        self.clock_overtaken_at = 0.0
+        cluster.nodes[0].entry["command"][:0] = self.clock.prefix
+        self.restart()
         self.set_expiry(TRASH_SECONDS)
 
     def run(self, rounds: int) -> None:
         """A round has every step at least once, so that a short run meets them all."""
         rare = [self.grow, self.restart, self.park_trash, self.restore, self.finish_migration, self.add_migrating]
+        rare += [self.race_clock, self.pause_migration, self.replace]
         usual = [self.add_alias, self.delete_alias, self.toggle_hold, self.set_password, self.migrate, self.pop]
         usual += [self.expunge, self.move_to_trash, self.toggle_suspension]
         steps = rare + 2 * usual + 5 * [self.add, self.rename, self.deliver] + 3 * [self.delete]
@@ -123,10 +130,18 @@ class Lives(AccountSteps):
     def add(self) -> None:
         self.deliver_to(self.create().name, "INBOX")
 
-    def add_migrating(self) -> None:
+    def add_migrating(self) -> Account:
         account = self.create()
         account.source = self.folder / f"source-{next(self.numbers)}"
         self.run_pass(account)
+        return account
+
+    def pause_migration(self) -> None:
+        """Its Trash stays for more than a period, though the restart has made a skip due."""
+        if not any(it.source and not it.is_suspended for it in self.accounts()):
+            self.add_migrating()
+        self.restart()
+        time.sleep(2 * TRASH_SECONDS)
 
     def run_pass(self, account: Any, *options: str) -> None:
         for name, path in (("INBOX", account.source), ("Trash", account.source / ".Trash")):
@@ -152,8 +167,25 @@ class Lives(AccountSteps):
     def rename(self) -> None:
         account = self.pick(self.accounts())
         name = self.pick(it for it in ADDRESSES if self.living_owner(it) in (None, account) and it != account.name)
+        self.rename_to(account, name)
+
+    def rename_to(self, account: Account, name: str) -> None:
         self.order("user rename", account.name, name)
         account.name, self.owners[name] = name, account
+
+    def replace(self) -> None:
+        """One account takes another's name, if it can that of one whose INBOX has the same UIDVALIDITY."""
+        while len(self.accounts()) < 3:
+            self.add()
+        self.check()
+        validities = {}
+        for account in (it for it in self.accounts() if not it.is_suspended):
+            with self.imap(account) as session:
+                validities[account] = session.status("INBOX")["UIDVALIDITY"]
+        pairs = [it for it in itertools.permutations(validities, 2) if not it[0].is_held]
+        old, new = self.pick([it for it in pairs if validities[it[0]] == validities[it[1]]] or pairs)
+        self.remove(old, "unknown")
+        self.rename_to(new, old.name)
 
     def add_alias(self) -> None:
         account, alias = self.pick(self.accounts()), self.free_address()
@@ -173,8 +205,21 @@ class Lives(AccountSteps):
 
     def toggle_hold(self) -> None:
         account = self.pick([it for it in self.accounts() if it.is_held] or self.accounts())
-        self.order("hold release" if account.is_held else "hold place", account.name)
-        account.is_held, account.held_since = not account.is_held, time.monotonic()
+        # All that goes between these two looks has gone under the hold.
+        if account.is_held:
+            self.check_even_if_suspended(account)
+            self.order("hold release", account.name)
+        else:
+            self.order("hold place", account.name)
+            self.check_even_if_suspended(account)
+        account.is_held ^= True
+
+    def check_even_if_suspended(self, account: Account) -> None:
+        if account.is_suspended:
+            self.order("user resume", account.name)
+        self.check_mail(account)
+        if account.is_suspended:
+            self.order("user suspend", account.name)
 
     def set_password(self) -> None:
         account = self.pick(self.accounts())
@@ -195,6 +240,7 @@ class Lives(AccountSteps):
 
     def restore(self) -> None:
         """Another account may have had its first address in between."""
+        time.sleep(max(0, self.clock_overtaken_at - time.monotonic()))
         account, at = self.pick(it for it in self.accounts() if not it.is_held), moment()
         self.remove(account, at)
         has_had_other_owner = self.dice.random() < 0.5
@@ -257,8 +303,8 @@ class Lives(AccountSteps):
             session.ok("DELE 1")
             session.ok("QUIT")
 
-    def move_to_trash(self) -> Account:
-        account = self.user()
+    def move_to_trash(self, account: Account | None = None) -> Account:
+        account = account or self.user()
         self.deliver_to(account.name, "INBOX")
         account.move("INBOX", "Trash")
         with self.imap(account) as session:
@@ -277,11 +323,23 @@ class Lives(AccountSteps):
             left = set(map(subject_of, session.bodies("Parked").values()))
             self.account_for_expiry(account, left | {it for it, at in account.messages.items() if at[0] != "Trash"})
             time.sleep(TRASH_SECONDS + 1)
-            # A folder that a migration or a restore has given the use keeps it under any name.
-            if rb"\Trash" not in session.ok('LIST "" Parked').lines("LIST")[0]:
-                account.move("Trash", "Trash")
+            account.move("Trash", "Trash")
             session.ok("RENAME Parked Trash")
         self.set_expiry(TRASH_SECONDS)
+
+    def race_clock(self) -> None:
+        """For most of a period, both clocks of the account's active run far too fast."""
+        account = self.user()
+        self.cluster.switch_over(self.cluster.database_of(account.name), self.cluster.nodes[0])
+        began, lead = time.monotonic(), 0.0
+        self.move_to_trash(account)
+        while (passed := time.monotonic() - began) < TRASH_SECONDS - 0.5:
+            self.clock.jump_monotonic(passed * EXTRA_CLOCK_SPEED - lead)
+            self.clock.jump_wall(lead := passed * EXTRA_CLOCK_SPEED)
+            time.sleep(0.02)
+        self.clock.jump_wall(0)
+        self.clock_overtaken_at = time.monotonic() + lead
+        self.check_mail(account)
 
     def account_for_expiry(self, account: Account, present: Any) -> None:
         for subject in set(account.messages) - set(present):
@@ -290,9 +348,6 @@ class Lives(AccountSteps):
             is_due = folder == "Trash" and age > TRASH_SECONDS and not account.source
             assert is_due, f"{subject} has gone from {folder} of {account.name} after {age:.1f} s, for no reason"
             account.lose(subject)
-            # It may have expired unseen before the hold, while the account was suspended.
-            if since + TRASH_SECONDS < account.held_since:
-                account.kept.discard(subject)
 
     def note_meaning(self, subject: str, *id: Any) -> None:
         assert self.meanings.setdefault(id, subject) == subject, f"{id} was {self.meanings[id]}, and is {subject}"
@@ -312,6 +367,7 @@ class Lives(AccountSteps):
             for *_, name in session.ok('LIST "" *').parsed("LIST"):
                 folder = name if isinstance(name, str) else name.decode()
                 validity = session.status(folder)["UIDVALIDITY"]
+                [mailbox_id] = session.ok(f"STATUS {folder} (MAILBOXID)").parsed("STATUS")[0][-1][1]
                 session.ok(f"EXAMINE {folder}")
                 # Mail may expire in the middle of this.
                 for it in session.run("UID FETCH 1:* BODY.PEEK[]").fetched():
@@ -321,6 +377,7 @@ class Lives(AccountSteps):
                         assert is_expected, f"{account.name} should not have {subject} in {folder}"
                         found[subject] = folder
                         self.note_meaning(subject, account.name, folder, validity, int(it["UID"]))
+                        self.note_meaning(subject, mailbox_id, int(it["UID"]))
         self.account_for_expiry(account, found)
         with self.pop3(account) as pop3:
             uidls = [line.split()[1] for line in pop3.read("UIDL").splitlines()]
