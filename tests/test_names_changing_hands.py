@@ -133,3 +133,11 @@ class AmidAnUpgrade(AccountSteps, Steps, ClusterCase):
         self.finish()
         self.order("user import", file)
         self.assertIn(NAME, self.order("user list"))
+
+    def test_such_a_hash_is_a_bad_line_like_any_other(self) -> None:
+        self.start_older(databases=1, users=1)
+        self.replace(self.cluster.nodes, CANDOR)
+        file = self.folder / "passwd"
+        file.write_text(f"{LATER_NAME}:{{PLAIN}}fine\n{NAME}:$5$q+Zk-_==$27P6q1TUex8jziuP92bw5v5E/sScdWS.DwipXr4P5Q5\n")
+        self.assertIn("line 2", self.refusal("user import", file))
+        self.assertIn("created: 1, existed already: 0", self.order("user import", file, "--skip-bad-lines"))

@@ -95,11 +95,13 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
             .iter()
             .any(|it| it.safeguard == Safeguard::Unknown);
         (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
-        for note in undone.notes {
-            let lack = find_lack(&admin, id, &note).await;
+        for note in undone.all_notes() {
+            let lack = find_lack(&admin, id, &undone, note).await;
             if !matches!(lack, Ok(Lack::Nothing)) {
                 let lacks_account = matches!(lack, Ok(Lack::OrderAndAccount));
-                found.undone.push(UndoneOrder::new(id, note, lacks_account));
+                found
+                    .undone
+                    .push(UndoneOrder::new(id, note.clone(), lacks_account));
             }
         }
     }
@@ -135,13 +137,42 @@ pub(super) async fn confirm(
         return Ok(StatusCode::NO_CONTENT);
     }
     let undone = host.undone_safeguards(database).await?;
-    for note in &undone.notes {
-        make_up_for(&admin, database, note).await?;
+    for note in undone.all_notes() {
+        make_up_for(&admin, database, &undone, note).await?;
     }
     let forget = |noted: &mut Safeguards| noted.remove(&undone);
     (admin.coordinator.change_safeguards(database, forget)).await?;
     (host.ask_database(database, Operation::Change(Change::ConfirmAccounts))).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+impl Admin {
+    /// A deleted account keeps its passwords for `user restore`. So one that lacks an order is suspended first.
+    pub(crate) async fn settle_undone_orders_before_deletion(
+        &self,
+        name: &Address,
+    ) -> Result<(), ApiError> {
+        let (host, address) = (self.host(), self.first_address(name).await?);
+        let database = host.database_of(&address);
+        if !host.has_gone_back(database) || !host.are_accounts_in_doubt(database).await? {
+            return Ok(());
+        }
+        let mut undone = host.undone_safeguards(database).await?;
+        undone.dropped.clear();
+        for notes in [&mut undone.notes, &mut undone.inherited] {
+            notes
+                .retain(|it| it.account == address.as_str() && it.safeguard != Safeguard::Deletion);
+        }
+        for note in undone.all_notes() {
+            if let Lack::Order(_) = find_lack(self, database, &undone, note).await? {
+                make_up_for(self, database, &undone, note).await?;
+            }
+        }
+        Ok(self
+            .coordinator
+            .change_safeguards(database, |it| it.remove(&undone))
+            .await?)
+    }
 }
 
 /// What a forcing has taken, of an order and its account.
@@ -157,6 +188,7 @@ enum Lack {
 async fn find_lack(
     admin: &Admin,
     database: DatabaseId,
+    undone: &Safeguards,
     note: &SafeguardNote,
 ) -> Result<Lack, ApiError> {
     let address = note.account.parse()?;
@@ -164,22 +196,24 @@ async fn find_lack(
     if note.safeguard == Safeguard::Unknown || admin.host().database_of(&address) != database {
         return Ok(Lack::Nothing);
     }
-    // An account that is added anew has none of the old passwords, but it is the same person's.
-    let binds_new_account = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
+    // No password opens an alias.
+    let binds_alias = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
+    let ended_deleted = undone.all_notes().any(|it| {
+        it.account == note.account
+            && it.safeguard == Safeguard::Deletion
+            && it.commit >= note.commit
+    });
     Ok(match meaning {
-        Meaning::FirstAddress(account)
-            if binds_new_account || !account.profile.incarnation.is_in_first_timeline() =>
-        {
-            Lack::Order(Box::new(account))
-        }
-        Meaning::Unused if binds_new_account => Lack::OrderAndAccount,
-        Meaning::Alias(_, account) if binds_new_account => {
+        Meaning::FirstAddress(account) => Lack::Order(Box::new(account)),
+        _ if ended_deleted || note.is_for_name() => Lack::Nothing,
+        Meaning::Unused => Lack::OrderAndAccount,
+        Meaning::Alias(_, account) if binds_alias => {
             match has_order(admin, &account, note).await? {
                 true => Lack::Nothing,
                 false => Lack::OrderOfAlias(account.name().clone()),
             }
         }
-        Meaning::Orphan { alias, .. } if binds_new_account => Lack::OrderOfAlias(alias.account),
+        Meaning::Orphan { alias, .. } if binds_alias => Lack::OrderOfAlias(alias.account),
         _ => Lack::Nothing,
     })
 }
@@ -216,12 +250,13 @@ async fn add_locked_account(admin: &Admin, address: Address) -> Result<(), ApiEr
 async fn make_up_for(
     admin: &Admin,
     database: DatabaseId,
+    undone: &Safeguards,
     note: &SafeguardNote,
 ) -> Result<(), ApiError> {
-    if let Lack::OrderAndAccount = find_lack(admin, database, note).await? {
+    if let Lack::OrderAndAccount = find_lack(admin, database, undone, note).await? {
         add_locked_account(admin, note.account.parse()?).await?;
     }
-    let account = match find_lack(admin, database, note).await? {
+    let account = match find_lack(admin, database, undone, note).await? {
         Lack::Nothing => return Ok(()),
         Lack::Order(account) => account,
         Lack::OrderAndAccount => return Err(Refusal::Unavailable.into()),

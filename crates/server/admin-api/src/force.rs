@@ -77,7 +77,9 @@ pub(super) async fn run(
         })?;
         let of_sources = admin.overseer.membership().highest_source_timeline;
         let floor = floor.max(of_sources.unwrap_or_default());
-        host.doubt_unnoted_orders(database).await?;
+        admin
+            .keep_orders_through_forcing(database, &report.loss)
+            .await?;
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
     }
     Ok(Json(report))

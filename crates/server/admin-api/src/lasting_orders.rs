@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::{Host, SAFEGUARDS_LEVEL};
+use candor_login::Meaning;
 use candor_mail::{Address, Change, CommitPoint};
 use candor_replica::NodeId;
 use candor_store::Lsn;
@@ -30,7 +31,16 @@ impl Admin {
             Some(committed) => committed,
             None => host.present_commit(database).await?,
         };
-        let Some(note) = host.note_safeguard(database, account, change, committed) else {
+        let owner = self
+            .meaning(account)
+            .await
+            .ok()
+            .and_then(Meaning::into_account);
+        let name = owner
+            .as_ref()
+            .filter(|it| it.first_address == *account)
+            .and_then(|it| it.profile.naming.name.as_ref());
+        let Some(note) = host.note_safeguard(database, (account, name), change, committed) else {
             return Ok(());
         };
         let is_noted = host.await_saved_note(database, &note).await

@@ -16,6 +16,7 @@ pub mod expiry;
 pub mod faults;
 pub mod fleet;
 pub mod force;
+mod forced_orders;
 pub mod growth;
 pub mod health;
 pub mod holds;

@@ -20,7 +20,7 @@ use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
 const SHOW_TIMEOUT: Duration = Duration::from_secs(3);
-const UNUSUAL_HASHES_LEVEL: u64 = 5;
+pub const UNUSUAL_HASHES_LEVEL: u64 = 5;
 /// Its digest is all zeros, so no password fits it. An account without any hash would be LDAP's to open.
 pub(crate) const LOCKED_HASH: &str = "{SSHA256}AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
 
@@ -216,6 +216,7 @@ pub(super) async fn delete(
 ) -> Result<StatusCode, ApiError> {
     let name = address.parse()?;
     admin.require_no_undone_hold(&name).await?;
+    admin.settle_undone_orders_before_deletion(&name).await?;
     if let Some(account) = admin.meaning(&name).await?.into_account() {
         _ = admin.events.erase_once_deleted(&account).await;
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Account, Answer, Change, Operation};
+use candor_mail::{Account, Answer, Change, Operation, Revival};
 use candor_mail::{Address, Database, HasGrown, Refusal, Reply, Request, SlotRange, SlotReport};
 use candor_store::Position;
 use futures_util::future::join_all;
@@ -107,8 +107,9 @@ impl Host {
             }
             if let Ok(reply) = &result
                 && let Operation::Change(change) = &request.operation
+                && !matches!(reply.answer, Answer::Revival(it) if it != Revival::Made && it != Revival::MadeLocked)
             {
-                self.note_safeguard(database, &request.account, change, reply.committed);
+                self.note_safeguard(database, (&request.account, None), change, reply.committed);
             }
             if let Some(result) = self.unless_moved(&request.account, database, result) {
                 return result;

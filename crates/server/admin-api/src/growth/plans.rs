@@ -26,6 +26,14 @@ pub(super) fn of(layout: &Layout) -> Option<SlotPlan> {
     with(layout, &Vec::from_iter(added))
 }
 
+/// Those that can have had one of its slots, itself among them.
+pub(crate) fn sharing_slots_with(layout: &Layout, database: DatabaseId) -> Vec<DatabaseId> {
+    match of(layout) {
+        Some(plan) => plan.scope_of(database).databases.into_iter().collect(),
+        None => layout.database_ids().collect(),
+    }
+}
+
 pub(super) fn with(layout: &Layout, added: &[AddedDatabase]) -> Option<SlotPlan> {
     let mut plan = before_growth(layout);
     for database in added {

@@ -14,6 +14,7 @@ use super::records::Record;
 use super::{Coordinator, CoordinatorError, UnbrokenRun};
 
 const MAX_NOTES: usize = 64;
+const MAX_INHERITED_NOTES: usize = 4 * MAX_NOTES;
 const MAX_DROPPED_EPOCHS: usize = 16;
 
 /// A log that reaches this position in this epoch has the order.
@@ -36,10 +37,7 @@ impl Safeguard {
     fn covers(&self, earlier: &Self) -> bool {
         matches!(
             (self, earlier),
-            (
-                Self::NewPassword | Self::Deletion,
-                Self::RevokedAppPassword(_)
-            ) | (Self::Deletion, Self::Suspension)
+            (Self::NewPassword, Self::RevokedAppPassword(_))
         )
     }
 }
@@ -49,9 +47,12 @@ pub struct SafeguardNote {
     /// Its first address.
     pub account: String,
     pub safeguard: Safeguard,
-    /// The order resumed the account, or released the hold.
+    /// The order resumed or restored the account, or released the hold.
     pub is_lifted: bool,
     pub commit: Commit,
+    /// Of an account that had been renamed. In a note for the name itself, it equals `account`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 impl SafeguardNote {
@@ -62,7 +63,25 @@ impl SafeguardNote {
             safeguard,
             is_lifted: false,
             commit: (Epoch(0), Position(u64::MAX)),
+            name: None,
         }
+    }
+
+    /// The same order, for an account that is added anew under that name.
+    pub fn for_name(&self) -> Option<Self> {
+        Some(Self {
+            account: self.name.clone()?,
+            ..self.clone()
+        })
+    }
+
+    pub fn is_for_name(&self) -> bool {
+        self.name.as_ref() == Some(&self.account)
+    }
+
+    fn replaces(&self, earlier: &Self) -> bool {
+        self.account == earlier.account
+            && (self.safeguard == earlier.safeguard || self.safeguard.covers(&earlier.safeguard))
     }
 }
 
@@ -75,6 +94,9 @@ pub struct Safeguards {
     /// While this lasts, each later order gets a note before it is confirmed.
     #[serde(default)]
     pub complete_during: Option<UnbrokenRun>,
+    /// Orders that a forcing has undone under another database or address. No log here has their commits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited: Vec<SafeguardNote>,
 }
 
 impl Record for Safeguards {
@@ -93,6 +115,7 @@ impl Safeguards {
     /// Notes may come late or twice. The later commit wins.
     pub fn merge(&mut self, other: &Self) {
         for new in &other.notes {
+            self.inherited.retain(|it| !new.replaces(it));
             let is_same = |it: &&mut SafeguardNote| {
                 it.account == new.account && it.safeguard == new.safeguard
             };
@@ -117,7 +140,22 @@ impl Safeguards {
         self.dropped.truncate(MAX_DROPPED_EPOCHS);
     }
 
+    pub fn inherit(&mut self, undone: &Self) {
+        self.inherited.retain(|it| !undone.notes.contains(it));
+        self.inherited.extend(undone.notes.iter().cloned());
+        let excess = self.inherited.len().saturating_sub(MAX_INHERITED_NOTES);
+        self.inherited.drain(..excess);
+        if excess > 0 || !undone.dropped.is_empty() {
+            self.merge(&Self::unknown());
+        }
+    }
+
+    pub fn all_notes(&self) -> impl Iterator<Item = &SafeguardNote> {
+        self.notes.iter().chain(&self.inherited)
+    }
+
     pub fn remove(&mut self, other: &Self) {
+        self.inherited.retain(|it| !other.inherited.contains(it));
         self.notes.retain(|it| !other.notes.contains(it));
         self.dropped.retain(|it| !other.dropped.contains(it));
     }
@@ -166,6 +204,7 @@ mod tests {
             safeguard: Safeguard::Suspension,
             is_lifted,
             commit: (Epoch(3), Position(position)),
+            name: None,
         };
         Safeguards {
             notes: vec![note],

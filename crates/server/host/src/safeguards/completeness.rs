@@ -49,21 +49,6 @@ impl Host {
             .committed)
     }
 
-    /// Call it before a forcing. If an order may have no note, all logins will wait for the operator.
-    pub async fn doubt_unnoted_orders(&self, database: DatabaseId) -> Result<(), Refusal> {
-        let coordinator = &self.0.coordinator;
-        let run = coordinator.present_run().await.map_err(unavailable)?;
-        let doubt = |noted: &mut Safeguards| {
-            if noted.complete_during != Some(run) {
-                noted.merge(&Safeguards::unknown());
-            }
-        };
-        coordinator
-            .change_safeguards(database, doubt)
-            .await
-            .map_err(unavailable)
-    }
-
     /// For a database in doubt.
     pub(super) async fn saved_safeguards(
         &self,

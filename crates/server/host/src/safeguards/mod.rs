@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal};
+use candor_store::Epoch;
 use tokio::sync::{Mutex, watch};
 
 use crate::Host;
@@ -84,29 +85,37 @@ impl Host {
         address: &Address,
         incarnation: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        if incarnation.is_some_and(|it| it.is_in_first_timeline() && it.timeline().0 == 0) {
-            // Its database has never been forced or restored.
-            return Ok(());
-        }
         let database = self.database_of(address);
-        if !self.are_accounts_in_doubt(database).await? {
+        if !self.has_gone_back(database) || !self.are_accounts_in_doubt(database).await? {
             return Ok(());
         }
         let undone = self.undone_safeguards(database).await?;
-        let has_old_passwords = incarnation.is_some_and(|it| !it.is_in_first_timeline());
+        // Even an account that was added since may have got its old password, from a file or a restore.
         let locks_out = |it: &SafeguardNote| {
             it.account == address.as_str()
                 && match it.safeguard {
                     Safeguard::LegalHold => false,
-                    Safeguard::Suspension => true,
-                    _ => has_old_passwords,
+                    Safeguard::Suspension if !it.is_for_name() => true,
+                    _ => incarnation.is_some(),
                 }
         };
-        match undone.notes.iter().any(locks_out) || has_old_passwords && !undone.dropped.is_empty()
-        {
+        let is_older = incarnation.is_some_and(|it| {
+            !it.is_in_first_timeline() || self.last_epoch(database).starts_timeline(it.created_in())
+        });
+        match undone.all_notes().any(locks_out) || is_older && !undone.dropped.is_empty() {
             true => Err(Refusal::AccountsInDoubt),
             false => Ok(()),
         }
+    }
+
+    /// Whether it has ever been forced or restored, as of this node's last call to it.
+    pub fn has_gone_back(&self, database: DatabaseId) -> bool {
+        self.last_epoch(database).starts_timeline(Epoch(0))
+    }
+
+    fn last_epoch(&self, database: DatabaseId) -> Epoch {
+        self.route(database)
+            .read(|it| it.epoch().max(it.confirmed().epoch))
     }
 
     pub async fn are_accounts_in_doubt(&self, database: DatabaseId) -> Result<bool, Refusal> {

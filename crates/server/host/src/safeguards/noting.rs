@@ -25,6 +25,7 @@ fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
         }
         Change::EditAccess(AccessEdit::Suspend) => (Safeguard::Suspension, false),
         Change::EditAccess(AccessEdit::Resume) => (Safeguard::Suspension, true),
+        Change::ReviveAccount { .. } | Change::ReviveAs { .. } => (Safeguard::Deletion, true),
         Change::DeleteAccount => (Safeguard::Deletion, false),
         Change::Retention(RetentionChange::PlaceHold) => (Safeguard::LegalHold, false),
         Change::Retention(RetentionChange::ReleaseHold) => (Safeguard::LegalHold, true),
@@ -37,7 +38,7 @@ impl Host {
     pub fn note_safeguard(
         &self,
         database: DatabaseId,
-        account: &Address,
+        (account, name): (&Address, Option<&Address>),
         change: &Change,
         committed: CommitPoint,
     ) -> Option<SafeguardNote> {
@@ -47,6 +48,7 @@ impl Host {
             safeguard,
             is_lifted,
             commit: (committed.epoch, committed.position),
+            name: name.map(Address::to_string),
         };
         self.add_unsaved(database, vec![note.clone()]);
         Some(note)

@@ -44,6 +44,7 @@ pub struct PasswdFile<'a> {
 }
 
 pub struct Entry<'a> {
+    number: usize,
     pub line: &'a str,
     pub address: Address,
     pub secret: Secret,
@@ -75,6 +76,8 @@ enum Problem {
     ExtraField,
     #[error("Candor cannot enforce `{0}`")]
     Restricted(&'static str),
+    #[error("this form of password hash is taken only after `candor upgrade finish`")]
+    UnusualHash,
 }
 
 impl<'a> PasswdFile<'a> {
@@ -89,7 +92,7 @@ impl<'a> PasswdFile<'a> {
             if line.trim().is_empty() || line.starts_with('#') {
                 continue;
             }
-            match file.entry(line, defaults, &mut seen) {
+            match file.entry((number, line), defaults, &mut seen) {
                 Ok(entry) => file.entries.push(entry),
                 Err(problem) => file.bad_lines.push(BadLine { number, problem }),
             }
@@ -97,9 +100,20 @@ impl<'a> PasswdFile<'a> {
         file
     }
 
+    /// For a cluster whose older nodes could not check them.
+    pub fn refuse_unusual_hashes(&mut self) {
+        let unusual = self
+            .entries
+            .extract_if(.., |it| it.secret.is_unusual_hash());
+        self.bad_lines.extend(unusual.map(|it| BadLine {
+            number: it.number,
+            problem: Problem::UnusualHash,
+        }));
+    }
+
     fn entry(
         &mut self,
-        line: &'a str,
+        (number, line): (usize, &'a str),
         defaults: &Defaults,
         seen: &mut HashSet<Address>,
     ) -> Result<Entry<'a>, Problem> {
@@ -120,6 +134,7 @@ impl<'a> PasswdFile<'a> {
         }
         let quota_bytes = self.extra_fields(fields.next().unwrap_or_default())?;
         Ok(Entry {
+            number,
             line,
             address,
             secret,
@@ -140,6 +155,10 @@ impl<'a> PasswdFile<'a> {
             // Ignored names are printed, so another user's line must not pass for one.
             if !is_field_name(stem) || !FIELD_SUFFIXES.contains(&suffix.trim_end_matches(':')) {
                 return Err(Problem::ExtraField);
+            }
+            // As in `storage=1 G`, which would otherwise give a tiny quota.
+            if quota > 0 && bytes(&format!("1{field}"), 1).is_ok() {
+                return Err(Problem::Quota);
             }
             match value.strip_prefix("*:") {
                 Some(limits) if name.starts_with("userdb_quota_rule") => {

@@ -79,6 +79,19 @@ fn two_lines_that_have_run_together_are_refused() {
     }
 }
 
+#[test]
+fn a_unit_that_a_space_has_cut_off_makes_a_bad_line() {
+    for quota in [
+        "userdb_quota_rule=*:storage=1 G",
+        "userdb_quota_storage_size=10 MB",
+    ] {
+        let line = format!("a@x:{{PLAIN}}p::::::{quota}");
+        let text = Text::decode(line.as_bytes());
+        let file = PasswdFile::parse(&text, &Defaults::default());
+        assert_eq!(file.bad_lines[0].problem, Problem::Quota);
+    }
+}
+
 const LINE: &str = r"[a-cé]{1,3}(@[xÉ])?:(\{(PLAIN|SHA|é)(\.B64)?\})?hunter22(:{6}|:{0,8})(( |:|=|\*:|é|[0-9]{1,21}|[kGB]|storage=|bytes=|nologin|userdb_quota_rule=\*:|userdb_quota_storage_size=)){0,8}\r?";
 
 proptest! {
