@@ -65,6 +65,14 @@ impl Cluster {
         &self.coordinator.state.assignment
     }
 
+    /// As a node does for an added database that has been given no slot yet.
+    pub fn allow_first_active_without(&mut self, absent: NodeId) {
+        if let Some(new) = self.assignment().first_without(absent) {
+            self.coordinator.state.assignment = new;
+            self.send_hints();
+        }
+    }
+
     pub fn stop_coordinator(&mut self) {
         self.totals.hit(Path::CoordinatorDown);
         self.coordinator.is_cut_off = PerNode([true; MACHINES.len()]);

@@ -9,6 +9,7 @@ mod diverged;
 mod emptied_copies;
 mod failing_disks;
 mod failover;
+mod first_actives;
 mod folders;
 mod forcing;
 mod forked_pages;

@@ -1,10 +1,10 @@
 //! Where a database's copies are, and the orders that change that: `journal/moving-a-copy.md`.
 
-use candor_store::LogPoint;
 use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, LogPoint};
 use serde::{Deserialize, Serialize};
 
-use crate::{Assignment, NodeId};
+use crate::{Assignment, InstanceId, NodeId};
 
 /// One copy is to be replaced by a new one on another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +101,31 @@ pub enum MoveRefusal {
 }
 
 impl Assignment {
+    /// The record with which the two other copies can have the first activation, unless that is over.
+    /// The caller must know, by other means than this record, that the database has no mail.
+    pub fn first_without(&self, absent: NodeId) -> Option<Self> {
+        let present = Vec::from_iter(self.copies.iter().copied().filter(|&it| it != absent));
+        let [active, acker] = present[..] else {
+            return None;
+        };
+        let is_awaited = self.active == absent || self.ackers.contains(&absent);
+        // A copy that is activating would take any other change to its claim for a restore.
+        let epoch = Epoch(self.epoch.0.checked_add(1)?);
+        (self.published_epoch == Epoch(0) && !self.doubted && is_awaited).then(|| Self {
+            epoch,
+            candidate: absent,
+            claimant: InstanceId::default(),
+            active,
+            ackers: vec![acker],
+            ..self.successor()
+        })
+    }
+
+    /// Whether it comes from [`Self::first_without`].
+    pub(crate) fn is_known_to_be_new(&self) -> bool {
+        self.published_epoch == Epoch(0) && !self.doubted && self.ackers.len() == 1
+    }
+
     pub fn placement(&self) -> Placement {
         Placement {
             number: self.placement_number,

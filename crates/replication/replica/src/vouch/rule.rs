@@ -72,6 +72,7 @@ fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
     let named = (heard.iter()).filter(|&(&node, its)| claim.names_folder(node, its.folder));
     named.filter(|(_, its)| !its.lacks_past()).count() >= 2
         || claim.copies.iter().all(|node| heard.contains_key(node))
+        || claim.is_known_to_be_new()
 }
 
 /// The rule of [`judge`], and beyond it:

@@ -30,6 +30,7 @@ pub(crate) fn start(host: &Host, coordinator: &Coordinator) {
     let mover = || Mover(HostDatabases(host.clone(), coordinator.clone()));
     tokio::spawn(grow_when_ordered(mover(), coordinator.clone()));
     tokio::spawn(follow_owners(mover(), coordinator.clone()));
+    tokio::spawn(super::first_actives::start_without_absent_copies(mover()));
     tokio::spawn(settle_own_databases(mover()));
     tokio::spawn(open_released_slots(mover()));
     tokio::spawn(repair_ownerless_slots(mover()));

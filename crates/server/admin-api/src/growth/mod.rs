@@ -3,6 +3,7 @@
 pub mod archived;
 mod databases;
 pub(crate) mod duties;
+mod first_actives;
 pub(crate) mod listing;
 pub mod plans;
 
