@@ -45,6 +45,18 @@ class Growths(CutCase):
         self.assertEqual(len(self.cluster.one_user_per_database()), 2)
         self.deliver_to_all(apart)
 
+    def test_a_growth_ends_though_a_node_is_lost_before_the_first_activation(self) -> None:
+        first, _, _, lost, _ = self.start_hosts(5)
+        # It has no copy, so it gets one. Without etcd it is late in opening that.
+        self.cluster.network.partition([lost], [self.cluster.etcd])
+        first.admin("POST", "/v1/growth", {"to": 2})
+        lost.kill()
+        self.assertIn(lost.id, self.placement()[1])
+        wait_until(lambda: not first.admin("GET", "/v1/growth")["growing"], self.cluster.summary, seconds=120)
+        self.assertNotIn(lost.id, self.placement()[1])
+        self.assertEqual(len(self.cluster.one_user_per_database()), 2)
+        self.deliver_to_all(first)
+
 
 class ActiveWithoutEtcd(CutCase):
     def test_a_lost_copy_is_rebuilt(self) -> None:
@@ -70,3 +82,35 @@ class ActiveWithoutEtcd(CutCase):
 
         wait_until(has_moved, self.cluster.summary, seconds=90)
         self.deliver_to_all(spare)
+
+
+class Answers(CutCase):
+    def test_a_move_is_ordered_through_a_node_that_has_no_link_to_the_active(self) -> None:
+        *nodes, spare, asked = self.start_hosts(5)
+        leaving = next(it for it in reversed(nodes) if it is not self.await_active())
+        self.cluster.network.partition([asked], [it for it in nodes if it is not leaving])
+        self.deliver_to_all(asked)
+        asked.admin("POST", "/v1/databases/0/move", {"from": leaving.id, "to": spare.id})
+        self.await_empty(leaving)
+
+    def test_each_node_finds_the_database_online_and_flushes_it_whichever_link_is_cut(self) -> None:
+        archive = self.folder / "archive"
+        archive.mkdir()
+        nodes = self.start_hosts(3, f'\n[archive]\nurl = "file://{archive}"\nunencrypted = true\n')
+        self.succeed("archive begin")
+        for spared in nodes:
+            one, other = self.cluster.others(spared)
+            noticed = {node: node.logged().count("is down") for node in (one, other)}
+            cut = self.cluster.network.partition([one], [other])
+            for node, count in noticed.items():
+                self.check_answers_of(node, count)
+            self.assertGreater(cut.heal(), 0)
+            self.cluster.wait_healthy()
+            wait_until(lambda: all(it["up"] for node in nodes for it in node.status()["nodes"]), "all links")
+
+    def check_answers_of(self, node: Node, links_lost_before: int) -> None:
+        wait_until(lambda: node.logged().count("is down") > links_lost_before, "the cut to be noticed")
+        self.deliver_to_all(node)
+        wait_until(lambda: node.status()["databases"][0]["state"] == "online", node.status, seconds=20)
+        wait_until(lambda: node.http("GET", "/readyz")[0] == 200, "readiness", seconds=30)
+        node.admin("POST", "/v1/archive/flush")

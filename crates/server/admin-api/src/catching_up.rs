@@ -19,7 +19,8 @@ const GROWTH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 impl Admin {
     /// Asks every node, and learns from them what this one has missed.
     pub(crate) async fn survey(&self, limit: Duration) -> Survey {
-        let mut survey = Survey::take_within(self.host(), &self.host().nodes(), limit).await;
+        let survey = Survey::take_within(self.host(), &self.host().nodes(), limit).await;
+        let mut survey = survey.with_actives_beyond_cuts(self.host(), limit).await;
         let mut informed = self.holder_of_unknown_database(&survey);
         if !self.coordinator.is_reachable() {
             let (known, mut most) = (self.host().nodes(), self.host().layout().database_count());

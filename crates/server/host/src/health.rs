@@ -9,6 +9,7 @@ use candor_router::Route;
 
 use crate::Host;
 use crate::copy::Work;
+use crate::peers::detours::Order;
 use crate::wire::Frame;
 
 /// A node that its partners find slow.
@@ -71,7 +72,7 @@ impl Host {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Prefer(node))]);
             }
-            Some(active) => drop(self.send(active, Frame::Prefer(database, node))),
+            Some(active) => self.send_order(active, database, Order::Prefer(node)),
             None => {}
         }
     }

@@ -31,12 +31,13 @@ use crate::incidents::{IncidentExtract, Recorder};
 use crate::node_numbers::{self, NodeNumbers};
 use crate::node_report::NodeReport;
 use crate::peers::OpenQuestions;
+use crate::peers::detours::Order;
 use crate::placements::Placements;
 use crate::push::Debts;
 use crate::restoring::{RestoreSource, Restoring};
 use crate::router::{AlwaysWaiting, SharedRoute};
 use crate::volume::{self, AttachDisk, Volumes};
-use crate::wire::{Frame, Question, Response};
+use crate::wire::{Question, Response};
 use crate::{background, health, members, moving, push, vouching};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -363,7 +364,7 @@ impl Host {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Switchover { to })]);
             }
-            Some(active) => drop(self.send(active, Frame::Switchover(database, to))),
+            Some(active) => self.send_order(active, database, Order::Switchover(to)),
             None => {}
         }
     }

@@ -14,6 +14,7 @@ use candor_store::{LogPoint, StoreError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{HostedCopy, Work};
+use crate::peers::detours::Order;
 use crate::placements::Placements;
 use crate::volume::{Contents, Verdict};
 use crate::wire::{Frame, Response};
@@ -110,7 +111,7 @@ impl Host {
                     Some(active) if active == self.me() => {
                         self.drive(database, [Work::Input(Input::Move(order))]);
                     }
-                    Some(active) => drop(self.send(active, Frame::Move(database, order))),
+                    Some(active) => self.send_order(active, database, Order::Move(order)),
                     None => {}
                 }
             }

@@ -1,5 +1,7 @@
 //! Questions and responses between nodes, and handing what arrives to the right copy.
 
+pub(crate) mod detours;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -195,6 +197,7 @@ impl Host {
             Question::Memory { enrol } => self.tell_memory(enrol, asker),
             Question::Disk(disk, order) => self.obey_disk_order(disk, order, asker),
             Question::Admin(question) => self.answer_admin(question.into(), asker),
+            Question::Pass(to, passed) => self.pass_on(to, passed, asker),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();

@@ -92,6 +92,8 @@ pub(crate) enum Question {
     Admin(Bytes),
     /// From level 5 on: commits that the asker is about to confirm. They count for [`Self::Confirmed`].
     Remember(BTreeMap<DatabaseId, Lsn>),
+    /// From level 5 on: a question for a node that the asker cannot reach.
+    Pass(NodeId, crate::peers::detours::Passed),
 }
 
 #[derive(Serialize, Deserialize)]

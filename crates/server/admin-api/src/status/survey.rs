@@ -88,7 +88,35 @@ impl Survey {
     }
 
     pub async fn of_database(host: &Host, database: DatabaseId) -> Self {
-        Self::take(host, &host.hosts(database)).await
+        let survey = Self::take(host, &host.hosts(database)).await;
+        survey.with_actives_beyond_cuts(host, Duration::MAX).await
+    }
+
+    /// Adds the reports of the nodes to which this one has no link, but which a passive follows.
+    /// Mail reaches them by relay, so their databases are online.
+    pub(crate) async fn with_actives_beyond_cuts(mut self, host: &Host, limit: Duration) -> Self {
+        let mut followers = BTreeMap::new();
+        for (&node, report) in &self.reports {
+            for copy in report.copies.values() {
+                if let CopyReport::Open(status) = copy
+                    && let RoleName::Passive { of } = status.role
+                    && !self.reports.contains_key(&of)
+                    && !host.is_up(of)
+                {
+                    followers.insert(of, node);
+                }
+            }
+        }
+        if followers.is_empty() {
+            return self;
+        }
+        let ask = async |(active, follower)| {
+            let report = timeout(limit, host.report_through(follower, active)).await;
+            Some((active, report.ok()??))
+        };
+        let relayed = join_all(followers.into_iter().map(ask)).await;
+        self.reports.extend(relayed.into_iter().flatten());
+        Self::new(self.reports)
     }
 
     pub fn node(&self, id: NodeId, suspect: Option<Suspect>) -> NodeStatus {

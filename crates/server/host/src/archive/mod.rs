@@ -33,6 +33,7 @@ use tokio::sync::Semaphore;
 use crate::Host;
 use crate::copy::{HostedCopy, Work};
 use crate::peers::Asker;
+use crate::peers::detours::Passed;
 use crate::wire::{Question, Response};
 use live::Live;
 pub use ownership::TakeoverError;
@@ -54,7 +55,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMELINE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
-const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Archive {
     history: History,
@@ -73,7 +74,7 @@ pub(crate) struct Archive {
     holds_noted_in: Mutex<Option<u64>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Ask {
     Status,
     /// All that was saved before that time lies before that position.
@@ -237,7 +238,17 @@ impl Host {
     }
 
     async fn ask_archiver(&self, node: NodeId, ask: Ask, timeout: Duration) -> Option<Told> {
-        match tokio::time::timeout(timeout, self.ask(node, Question::Archive(ask))).await {
+        let asking = async {
+            match ask {
+                Ask::Status | Ask::Flush(..) | Ask::SetForeignObjectsAside(..) | Ask::Verify(_)
+                    if !self.is_up(node) =>
+                {
+                    self.ask_through_others(node, Passed::Archive(ask)).await
+                }
+                _ => self.ask(node, Question::Archive(ask)).await,
+            }
+        };
+        match tokio::time::timeout(timeout, asking).await {
             Ok(Response::Archive(told)) => Some(told),
             _ => None,
         }
