@@ -19,7 +19,7 @@ use crate::job::stop::unless_damaged;
 use crate::long_change::unfinished;
 use crate::outbox::schedule;
 use crate::quarantine::{Outcome, Quarantine};
-use crate::request;
+use crate::request::Tidying;
 use crate::transfer::expiry::EXPIRY_INTERVAL;
 use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
 
@@ -32,6 +32,7 @@ pub(super) struct Upkeep {
     is_active: bool,
     pub wants_tidying: bool,
     tidied: Duration,
+    tidying: Tidying,
     /// When the last upload's lease will have run out, in the time served.
     leases_end: Option<Duration>,
     /// When the patrol last had hidden mail looked at, in the time served.
@@ -181,6 +182,7 @@ impl Database {
     pub(super) fn start_tidy(&mut self, now: Duration) {
         if self.upkeep.tidy.is_none() && self.quarantine.is_loaded() {
             (self.upkeep.wants_tidying, self.upkeep.tidied) = (false, now);
+            self.upkeep.tidying = Tidying::default();
             self.upkeep.tidy = Some(self.start_own_job());
         }
     }
@@ -261,7 +263,7 @@ impl Database {
             }
             let frees_accounts = graveyard::has_graves(pages)?;
             let mut watched = FreeWatcher::new(pages);
-            let progress = request::tidy(&mut watched, time, &is_held)?;
+            let progress = self.upkeep.tidying.step(&mut watched, time, &is_held)?;
             let freed = frees_accounts.then(|| watched.into_freed()).transpose()?;
             let freed = freed.unwrap_or_default();
             let was_noted = note_owed_blanking(pages, &freed)?;
@@ -288,7 +290,10 @@ impl Database {
             Err(stop) => {
                 let problem = format!("freeing space: {stop}");
                 self.outputs.push_back(Output::Broken(problem));
-                return None;
+                if !self.upkeep.tidying.pass_over_failed_duty() {
+                    return None;
+                }
+                self.ready.push_back(id);
             }
         }
         Some(OwnJob::new(id, None))

@@ -6,21 +6,21 @@ mod query;
 pub(crate) mod receipts;
 pub(crate) mod replies;
 mod store_each;
+mod tidying;
 
-use candor_store::{PageId, ReadPages, WritePages};
+use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, former_passwords, graveyard, stamping};
+use crate::account::{directory, stamping};
 use crate::folder::conversion;
-use crate::job::{Result, Stop, Stride, Time, meter};
-use crate::message::uploads;
-use crate::quarantine::ledger;
+use crate::job::{Result, Stop, Stride, Time};
 use crate::schema::{BUSY_RECEIPTS_LEVEL, Receipt, level};
 use crate::{Address, Call, Change, Refusal, Reply, long_change, outbox, transfer};
 use apply::apply;
 pub(crate) use query::query;
 use replies::{repeat, reply};
+pub(crate) use tidying::Tidying;
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
 /// begun: call again, and get `Unfinished`, or in the end its answer. A quarantined mailbox only
@@ -124,29 +124,5 @@ pub(crate) fn resume(
             long_change::resume(pages, mailbox, stride)
         }
         _ => long_change::unfinished::remove(pages, address).map(|()| Progress::Done),
-    }
-}
-
-/// Frees some of the space of expunged mail, deleted accounts and forgotten uploads. It leaves
-/// alone the trees whose root `is_fenced`. A schedule of redirects that lost a page comes first.
-pub(crate) fn tidy(
-    pages: &mut dyn WritePages,
-    now: Time,
-    is_fenced: &dyn Fn(PageId) -> bool,
-) -> Result<Progress> {
-    if outbox::schedule::rebuild(pages, is_fenced)? == Progress::More
-        || stamping::step(pages, now)? == Progress::More
-        || former_passwords::step(pages, now)? == Progress::More
-    {
-        return Ok(Progress::More);
-    }
-    let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
-    let pages = &mut meter::Meter::new(pages);
-    match uploads::reclaim(pages, now)? {
-        Progress::More => Ok(Progress::More),
-        Progress::Done => match graveyard::clear(pages)? {
-            Progress::More => Ok(Progress::More),
-            Progress::Done => transfer::expiry::expire(pages, now),
-        },
     }
 }

@@ -138,7 +138,7 @@ impl Lone {
     pub fn tidy(&mut self) {
         let now = self.time();
         while self
-            .write(|pages| request::tidy(pages, now, &|_| false))
+            .write(|pages| request::Tidying::default().step(pages, now, &|_| false))
             .expect("tidying")
             == Progress::More
         {}

@@ -29,6 +29,8 @@ pub struct Trio {
     pub has_grown: HasGrown,
     /// Of the verifications that have ended.
     pub verified: Vec<ChoreReport>,
+    /// While it is `None`, an internal error fails the test.
+    pub problems: Option<Vec<String>>,
     config: Config,
     disks: [FaultyDisk<MemoryDisk>; 3],
     copies: BTreeMap<NodeId, Database>,
@@ -51,6 +53,7 @@ impl Trio {
             changed: Vec::new(),
             has_grown: HasGrown::default(),
             verified: Vec::new(),
+            problems: None,
             config: Config {
                 log_bytes: 32 << 20,
                 ..Config::new(DatabaseId(0), Identity([1; 16]))
@@ -208,6 +211,10 @@ impl Trio {
 
     pub fn active(&self) -> &Database {
         &self.copies[&self.active_node()]
+    }
+
+    pub fn active_mut(&mut self) -> &mut Database {
+        self.copies.get_mut(&self.active_node()).unwrap()
     }
 
     pub fn pending_pages(&self) -> u64 {
@@ -397,7 +404,9 @@ impl Trio {
             Output::Action(Action::ChoreDone(VERIFY, report)) => {
                 return self.verified.extend(report);
             }
-            Output::Broken(problem) => panic!("{problem}"),
+            Output::Broken(problem) => {
+                return self.problems.as_mut().expect(&problem).push(problem);
+            }
             Output::Action(Action::Failed(error)) => panic!("{error}"),
             Output::Action(Action::Io(id, request)) => (
                 node,

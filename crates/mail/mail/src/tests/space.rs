@@ -66,7 +66,9 @@ fn tidying_with_nothing_to_do_reads_two_pages() {
     let now = lone.time();
     let counts = lone.write(|pages| {
         let meter = &mut Meter::new(pages);
-        request::tidy(meter, now, &|_| false).map(|_| meter.touched_and_written())
+        request::Tidying::default()
+            .step(meter, now, &|_| false)
+            .map(|_| meter.touched_and_written())
     });
     assert_eq!(counts.unwrap(), (2, 0));
 }
