@@ -1,9 +1,9 @@
 //! BINARY and BINARY.SIZE (RFC 3516): a part with its transfer encoding undone.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use candor_mail::Message;
-use candor_mime::Structure;
 
 use crate::imap::connection::Connection;
 use crate::imap::content::{Content, structure_of};
@@ -24,15 +24,14 @@ pub async fn drop_undecodable(
     excerpts: &[Excerpt],
 ) -> Result<bool, Failure> {
     let count = messages.len();
-    'messages: for message in std::mem::take(messages) {
+    let binaries = excerpts.iter().filter(|it| it.label.is_binary());
+    let paths = BTreeSet::from_iter(binaries.map(|it| &it.section.path));
+    for message in std::mem::take(messages) {
+        pace::spend(paths.len() * message.structure.len()).await;
         let structure = structure_of(&message)?;
-        for excerpt in excerpts.iter().filter(|it| it.label.is_binary()) {
-            pace::spend(message.structure.len()).await;
-            if structure.stretches(&excerpt.section.path).is_err() {
-                continue 'messages;
-            }
+        if paths.iter().all(|path| structure.stretches(path).is_ok()) {
+            messages.push(message);
         }
-        messages.push(message);
     }
     Ok(messages.len() < count)
 }
@@ -42,11 +41,11 @@ pub async fn put(
     content: &mut Content<'_, impl MailService>,
     bookmarks: &mut Option<Box<Bookmarks>>,
     excerpt: &Excerpt,
-    structure: &Structure,
+    message: &Message,
 ) -> Result<(), Failure> {
     let path = &excerpt.section.path;
-    let stretches = structure.stretches(path).map_err(|_| UNKNOWN_ENCODING)?;
-    pace::spend(size_of_val(&stretches[..])).await;
+    pace::spend(message.structure.len()).await;
+    let stretches = (structure_of(message)?.stretches(path)).map_err(|_| UNKNOWN_ENCODING)?;
     content.besides_bytes += size_of_val(&stretches[..]) + 2 * MAX_HELD_BYTES as usize;
     let encoded = stretches.iter().filter(|it| !it.decoder.is_plain());
     let encoded_bytes: u64 = encoded.map(|it| it.range.end - it.range.start).sum();

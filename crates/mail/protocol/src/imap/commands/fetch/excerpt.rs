@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use candor_mail::PIECE_BYTES;
-use candor_mime::Structure;
+use candor_mail::{Message, PIECE_BYTES};
+use candor_mime::{Part, Structure};
 
 use super::binary;
 use crate::imap::connection::Connection;
@@ -68,28 +68,52 @@ pub fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Ra
     (structure.section(&excerpt.section.path, section)).unwrap_or_default()
 }
 
+/// What an excerpt needs of a structure. A decoded structure can take a megabyte, so no session
+/// keeps one while it waits for its client or for the store.
+pub enum Source {
+    Stored(Range<u64>),
+    /// Its stretches can be many, and are found when its turn comes.
+    Binary,
+    Preview(Option<Box<Part>>),
+}
+
+impl Source {
+    pub fn of(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Self {
+        match excerpt.label {
+            label if label.is_binary() => Self::Binary,
+            Label::Preview => {
+                let part = structure.and_then(|it| it.root.previewed_part());
+                Self::Preview(part.cloned().map(Box::new))
+            }
+            _ => Self::Stored(locate(excerpt, structure, size)),
+        }
+    }
+}
+
 pub async fn put(
     connection: &mut Connection<impl Transport>,
     content: &mut Content<'_, impl MailService>,
     bookmarks: &mut Option<Box<Bookmarks>>,
     excerpt: &Excerpt,
-    structure: Option<&Structure>,
-    size: u64,
+    source: Source,
+    message: &Message,
 ) -> Result<(), Failure> {
     put_label(&mut connection.out, excerpt);
     content.besides_bytes = connection.held_bytes();
-    if let Some(structure) = structure.filter(|_| excerpt.label.is_binary()) {
-        return Box::pin(binary::put(
-            connection, content, bookmarks, excerpt, structure,
-        ))
-        .await;
-    }
-    if let Some(structure) = structure.filter(|_| excerpt.label == Label::Preview) {
-        let preview = Box::pin(preview(content, structure)).await?;
-        connection.out.string(preview);
-        return Ok(());
-    }
-    let place = locate(excerpt, structure, size);
+    let place = match source {
+        Source::Stored(place) => place,
+        Source::Binary => {
+            return Box::pin(binary::put(
+                connection, content, bookmarks, excerpt, message,
+            ))
+            .await;
+        }
+        Source::Preview(part) => {
+            let preview = Box::pin(preview(content, part.as_deref())).await?;
+            connection.out.string(preview);
+            return Ok(());
+        }
+    };
     if let SectionText::Fields { names, negated } = &excerpt.section.text {
         let fields = || ChosenFields::new(place.clone(), names, *negated);
         return put_fields(connection, content, fields, excerpt.partial).await;
@@ -115,9 +139,9 @@ pub async fn put(
 
 async fn preview(
     content: &mut Content<'_, impl MailService>,
-    structure: &Structure,
+    part: Option<&Part>,
 ) -> Result<String, Failure> {
-    let Some(part) = structure.root.previewed_part() else {
+    let Some(part) = part else {
         return Ok(String::new());
     };
     let (mut unread, mut source) = (part.preview_source(), Vec::new());

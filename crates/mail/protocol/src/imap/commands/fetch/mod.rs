@@ -25,9 +25,6 @@ use crate::imap::view::View;
 use crate::{MailService, Transport, pace};
 use listed::Listed;
 
-/// About how many times larger a structure is in memory than it is stored.
-const DECODED_GROWTH: usize = 10;
-
 pub async fn fetch(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
@@ -180,7 +177,7 @@ async fn answer_rows(
         for message in messages {
             queued_bytes -= held_bytes(&message);
             if extras.structure || !command.excerpts.is_empty() {
-                let bytes = queued_bytes + DECODED_GROWTH * message.structure.len();
+                let bytes = queued_bytes + message.structure.len();
                 selection.connection.hold(bytes, selection.user.reader());
                 pace::spend(message.structure.len()).await;
             } else {
@@ -271,22 +268,25 @@ async fn respond(
         further,
         structure.as_ref(),
     )?;
+    let source_of = |it| excerpt::Source::of(it, structure.as_ref(), message.bytes);
+    let sources = Vec::from_iter(command.excerpts.iter().map(source_of));
+    drop(structure);
     let mut content = Content::new(user, view.folder(), &mut message);
-    for excerpt in &command.excerpts {
+    for (excerpt, source) in command.excerpts.iter().zip(sources) {
         connection.out.put(gap);
         gap = " ";
         if let Some(cell) = cell {
             excerpt::put_known(&mut connection.out, excerpt, cell);
             continue;
         }
-        let (bookmarks, structure) = (&mut view.bookmarks, structure.as_ref());
+        let bookmarks = &mut view.bookmarks;
         let put = excerpt::put(
             connection,
             &mut content,
             bookmarks,
             excerpt,
-            structure,
-            message.bytes,
+            source,
+            &message,
         );
         if let Err(failure) = put.await {
             // Once part of a literal has gone, only closing the connection can say that it failed.
