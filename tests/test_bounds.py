@@ -3,7 +3,6 @@
 import re
 import threading
 import time
-import unittest
 from pathlib import Path
 
 from harness import mail, small_disks
@@ -90,8 +89,12 @@ class Bounds(ClusterCase):
         time.sleep(0.5)
         self.assertNotRegex(Path(f"/proc/{node.pid}/status").read_text(), r"THP_enabled:\s+1")
 
-    # Known issue: the allocator's gaps grow, and the sooner the more mail comes at once.
-    @unittest.expectedFailure
+    def test_a_node_with_one_copy_does_not_creep_past_its_bound_under_32_senders(self):
+        cluster = self.one_copy_a_node()
+        small_disks.mount(self, cluster, [6144] * 3)
+        for seen in self.load_one_copy(cluster, rounds=30):
+            self.assertLessEqual(max(seen), CACHE_MIB + MIB_FOR_A_COPY)
+
     def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
         cluster = self.one_copy_a_node(4 * SENDERS)
         # Its gigabytes would slow the disk for tests that time failovers.

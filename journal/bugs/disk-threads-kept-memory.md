@@ -31,3 +31,5 @@ With 32 senders it failed only in about its 25th round, and narrowly. It now has
 
 **Measured again** on tmpfs: 16 senders level off at 55 MiB over 40 rounds, and 128 at 108. So a sender of 200 KB costs about 0.47 MiB. To stay within 72, a node with one copy could hold some 6 MiB
 of incoming mail, not 128. Three accounts that wait behind long changes would then stop all its large mail, so that was not built.
+
+[A window for mail that flows](bursts-took-a-node-past-its-bound.md) later closed it.

@@ -19,6 +19,7 @@ mod keeper;
 mod level;
 mod lifecycle;
 mod members;
+mod memory_use;
 mod moving;
 mod node_numbers;
 mod node_report;

@@ -22,7 +22,7 @@ use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, NOT_LISTED, Sas
 use super::listener::{Door, bind};
 use super::pop3::{self, Pop3};
 use super::tls::NodeTls;
-use super::{lookups, sieve};
+use super::{lookups, memory_shares, sieve};
 
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
@@ -126,6 +126,7 @@ impl Doors {
         };
         let (imap_tls, lmtp_tls) = (tls.imap.map(hurried), tls.lmtp.map(hurried));
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
+        memory_shares::keep_dividing(service.host.clone(), budget.clone(), config.cache_bytes())?;
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
         let host = service.host.clone();

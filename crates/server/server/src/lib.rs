@@ -10,6 +10,7 @@ mod layout;
 mod listener;
 mod lookups;
 mod memory;
+mod memory_shares;
 mod mounts;
 mod parting;
 mod pop3;

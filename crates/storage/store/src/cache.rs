@@ -40,6 +40,15 @@ impl PageCache {
         })
     }
 
+    /// Drops as many pages as it must. It keeps room for one in each shard.
+    pub fn resize(&self, bytes: usize) {
+        let shards = self.pages.num_shards();
+        let capacity = (bytes / PAGE_BYTES / shards).max(1) * shards;
+        if capacity as u64 != self.pages.capacity() {
+            self.pages.set_capacity(capacity as u64);
+        }
+    }
+
     pub fn resident_bytes(&self) -> usize {
         self.pages.len() * PAGE_BYTES
     }

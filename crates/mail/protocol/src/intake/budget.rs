@@ -8,6 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::Target;
+use super::window::{Place, Window};
 
 /// An account's share is the limit divided by this. That is also the most that it can put in front
 /// of other accounts' changes at the database.
@@ -26,6 +27,15 @@ enum Holder {
     StructuresOf(Box<Holder>),
 }
 
+impl Holder {
+    fn account(&self) -> &Address {
+        match self {
+            Self::SessionsOf(it) | Self::MailFor(it) | Self::MailAlsoForOthers(it) => it,
+            Self::StructuresOf(holder) => holder.account(),
+        }
+    }
+}
+
 /// Bounds the bytes of incoming messages that a node holds, and each account's share of them.
 /// Clones share the one bound.
 #[derive(Clone, Debug)]
@@ -37,6 +47,7 @@ pub struct Budget {
     shares: Arc<Mutex<HashMap<Holder, Weak<Semaphore>>>>,
     share_bytes: usize,
     patience: Duration,
+    window: Arc<Window>,
 }
 
 /// One stream's way to the budget.
@@ -49,6 +60,7 @@ pub(super) struct Claimant {
 pub(super) struct Claim {
     share: OwnedSemaphorePermit,
     node: OwnedSemaphorePermit,
+    place: Option<Place>,
 }
 
 impl Budget {
@@ -63,7 +75,13 @@ impl Budget {
             shares: Arc::default(),
             share_bytes,
             patience,
+            window: Arc::default(),
         }
+    }
+
+    /// How much flowing mail the node takes at once. Until this is called, the whole budget.
+    pub fn set_window(&self, bytes: usize) {
+        self.window.set_limit(bytes);
     }
 
     pub fn free_bytes(&self) -> usize {
@@ -124,6 +142,7 @@ impl Claimant {
         Some(Claim {
             share: take(self.share())?,
             node: take(self.budget.node.clone())?,
+            place: None,
         })
     }
 
@@ -135,9 +154,17 @@ impl Claimant {
             Some(Claim {
                 share: take(self.share()).await.ok()?,
                 node: take(self.budget.node.clone()).await.ok()?,
+                place: None,
             })
         };
         timeout(self.budget.patience, both).await.ok()?
+    }
+
+    /// Waits until a piece that will likely grow to `bytes` may use its claim.
+    pub async fn enter_window(&self, claim: &mut Claim, bytes: usize) {
+        // Boxed, because an idle session is as large as its largest future.
+        let entering = Box::pin(self.budget.window.enter(self.holder.account(), bytes));
+        claim.place = Some(entering.await);
     }
 
     /// A share lives as long as somebody has a claim on it, or waits for one.
@@ -158,6 +185,11 @@ impl Claimant {
 impl Claim {
     pub fn bytes(&self) -> usize {
         self.node.num_permits()
+    }
+
+    /// False if the window has no room for a piece of that size.
+    pub fn try_widen_place(&self, bytes: usize) -> bool {
+        self.place.as_ref().is_none_or(|it| it.try_widen(bytes))
     }
 
     /// Both are of the same claimant.

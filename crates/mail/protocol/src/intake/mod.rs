@@ -6,6 +6,7 @@ mod deliveries;
 mod piece;
 mod pieces;
 mod series;
+mod window;
 
 use bytes::Bytes;
 use candor_events::Place;

@@ -90,14 +90,16 @@ impl Piece {
         }
         if let Some(claim) = &mut self.claim {
             let more = self.claimant.try_claim(capacity - claim.bytes());
+            let more = more.filter(|_| claim.try_widen_place(capacity));
             claim.merge(more.ok_or(NoRoom::MustGo)?);
             return Ok(capacity);
         }
-        let claim = match self.claimant.try_claim(capacity) {
+        let likely_bytes = capacity.max(LEAST_AWAITED_BYTES);
+        let mut claim = match self.claimant.try_claim(capacity) {
             Some(claim) => claim,
-            None => (self.claimant.claim(capacity.max(LEAST_AWAITED_BYTES)).await)
-                .ok_or(NoRoom::Exhausted)?,
+            None => (self.claimant.claim(likely_bytes).await).ok_or(NoRoom::Exhausted)?,
         };
+        self.claimant.enter_window(&mut claim, likely_bytes).await;
         Ok(self.claim.insert(claim).bytes())
     }
 }

@@ -30,6 +30,9 @@ use crate::{MailService, Patience, Tls, Transport, outcome_of};
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
+/// A message's first bytes are read in smaller steps, since it may have to wait for memory with them.
+const FIRST_READ_BYTES: usize = 8 * 1024;
+const FIRST_READS: u64 = 3;
 
 pub(super) struct Session<T, S> {
     connection: Connection<T>,
@@ -333,10 +336,18 @@ impl<T: Transport, S: MailService> Session<T, S> {
             }
             input.advance(done.used);
             if done.has_ended {
+                if input.is_empty() {
+                    // A session that waits needs no buffer.
+                    *input = Default::default();
+                }
                 return Ok((intake, bytes));
             }
+            let read_bytes = match bytes < FIRST_READS * FIRST_READ_BYTES as u64 {
+                true => FIRST_READ_BYTES,
+                false => MESSAGE_READ_BYTES,
+            };
             // Counting what is left over keeps the buffer from growing.
-            let room = MESSAGE_READ_BYTES - input.len();
+            let room = read_bytes - input.len();
             let deadline = message_deadline.min(Instant::now() + self.settings.idle_timeout);
             let more = self.connection.fill(room, deadline);
             match &mut intake {

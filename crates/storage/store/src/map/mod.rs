@@ -253,16 +253,6 @@ mod tests {
         map.memory_bytes()
     }
 
-    // Known issue, expected to fail: the map lives in memory, and the bound does not grow with it.
-    #[test]
-    #[should_panic(expected = "passes the bound")]
-    fn the_map_of_200_gb_fits_in_the_64_mib_of_a_copy() {
-        assert!(
-            100 * memory_bytes_for_2_gb(1) <= 64 << 20,
-            "it passes the bound"
-        );
-    }
-
     #[test]
     fn a_page_takes_6_bytes_in_usual_mail_and_11_at_worst() {
         let pages = 2_000_000_000 / crate::PAGE_BYTES;
