@@ -151,6 +151,34 @@ class NewCluster(Features, FaultCase):
         self.upset_and_check()
 
 
+class OnALyingDisk(Features, FaultCase):
+    def prepare(self):
+        self.start(databases=1, users=12, cache_mib=4, return_space=True, faulty_disks=True).wait_healthy()
+        return SkewedLoad(self.cluster)
+
+    def test_no_mail_is_lost_while_the_actives_disk_drops_page_writes(self):
+        self.start_features()
+        self.start_pop3()
+        liar = self.active_of(0)
+        self.load.excuse(*self.cluster.nodes)
+        liar.fault("rates", rates={"drop": 0.2}, files=["pages"])
+
+        def has_met_its_lies():
+            self.run_load(2)
+            # A slow disk may have it refused.
+            liar.http("POST", "/v1/databases/0/checkpoint", f"Bearer {liar.token}")
+            liar.fault("drop-page-cache")
+            return liar.ledger()["effective"].get("drop", 0) >= 100 and liar.count("pages_detected")
+
+        wait_until(has_met_its_lies, "lost writes to be noticed", 300)
+        liar.fault("clear")
+        self.crash(liar)
+        self.recover()
+        self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
+        self.check_history()
+        self.check_events([it for node in self.cluster.nodes for it in events.logged_events(node)])
+
+
 @unittest.skipUnless(os.environ.get("CANDOR_PREVIOUS"), "needs $CANDOR_PREVIOUS")
 class Roll(Features, Steps, FaultCase):
     uses_etcd = True

@@ -46,6 +46,13 @@ class OddText(ClusterCase):
         self.session = self.start(databases=1, users=1).living().imap(address(0))
         self.session.ok("SELECT INBOX")
 
+    def test_sort_and_thread_take_two_spellings_of_a_subject_for_one(self):
+        for subject in ("h\u1eadu groß", "ha\u0302\u0323u GRO\u1e9e", "h\u1eadu groß"):
+            encoded = base64.b64encode(subject.encode())
+            self.session.ok("APPEND INBOX", b"Subject: =?utf-8?b?%s?=\r\n\r\ntext\r\n" % encoded)
+        self.assertEqual(self.session.ok("SORT (SUBJECT) UTF-8 ALL").untagged, [b"* SORT 1 2 3\r\n"])
+        self.assertEqual(self.session.ok("THREAD ORDEREDSUBJECT UTF-8 ALL").untagged, [b"* THREAD (1 (2)(3))\r\n"])
+
     def test_a_search_finds_what_is_there_and_nothing_else(self):
         for message, present, absent in CASES:
             uid = self.session.ok("APPEND INBOX", message).code("APPENDUID")[1]

@@ -193,3 +193,75 @@ fn an_account_that_is_deleted_amid_a_change_of_messages_leaves_no_page_and_no_bo
         assert!((0..).take_while(|&steps| cross(change, steps)).count() >= 2);
     }
 }
+
+/// Each folder's name with its messages' flags and sizes, and how many messages a hold has kept.
+fn mail_of(lone: &mut Lone) -> (Vec<(String, Flags, u64)>, usize) {
+    let mut mail = Vec::new();
+    for name in lone.folder_names() {
+        let folder = lone.open(ANN, &name).folder.id;
+        let messages = lone.fetch(ANN, list(folder, set(EVERY), ModSeq(0), 0));
+        mail.extend(
+            messages
+                .into_iter()
+                .map(|it| (name.clone(), it.flags, it.bytes)),
+        );
+    }
+    (mail, lone.all_hidden(ANN).len())
+}
+
+#[test]
+fn a_long_change_that_is_resumed_at_the_next_level_ends_as_if_nothing_had_come_between() {
+    let changes: [fn(FolderId) -> Change; 7] = [
+        |inbox| copy(inbox, set(EVERY), OLD, false),
+        |inbox| copy(inbox, set(EVERY), OLD, true),
+        |inbox| {
+            store(
+                inbox,
+                set(EVERY),
+                FlagEdit::Add,
+                flags(0, &[&"k".repeat(300)]),
+            )
+        },
+        |folder| Change::Expunge { folder, uids: None },
+        |_| delete_folder(OLD),
+        |_| rename(OLD, "new"),
+        |_| rename(INBOX, "new"),
+    ];
+    // `None` if the change has fewer steps.
+    let run = |level, is_held, change: fn(FolderId) -> Change, cut_after: Option<usize>| {
+        let (mut lone, inbox) = Lone::with_accounts_at(level, CACHE_BYTES);
+        lone.fill(inbox, 4);
+        for name in ["old/a", "old/b"] {
+            lone.must(ANN, create_folder(name));
+        }
+        lone.must(ANN, copy(inbox, set(EVERY), OLD, false));
+        lone.must(ANN, add(inbox, set(EVERY), Flags::DELETED));
+        if is_held {
+            lone.must(ANN, super::retention::hold());
+        }
+        lone.stride = Stride::SHORTEST;
+        let mut call = lone.new_call(ANN, Operation::Change(change(inbox)));
+        call.id.origin = NodeId(7);
+        if let Some(steps) = cut_after {
+            assert_eq!(lone.attempt(&call).unwrap(), None);
+            if (0..steps).any(|_| lone.resume(ANN) == Progress::Done) {
+                return None;
+            }
+            lone.restart(CACHE_BYTES);
+            lone.must(BOB, Change::RaiseLevel { to: level + 1 });
+            lone.tidy();
+        }
+        lone.call(&call).unwrap();
+        lone.tidy();
+        (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+        Some(mail_of(&mut lone))
+    };
+    for (level, is_held) in [(2, false), (3, false), (4, false), (4, true)] {
+        for (number, change) in changes.into_iter().enumerate() {
+            println!("level {level}, held: {is_held}, change {number}");
+            let expected = run(level, is_held, change, None).unwrap();
+            let ends = (0..).map_while(|steps| run(level, is_held, change, Some(steps)));
+            assert!(ends.inspect(|it| assert_eq!(*it, expected)).count() >= 2);
+        }
+    }
+}

@@ -118,6 +118,20 @@ fn a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added_
 }
 
 #[test]
+fn going_back_to_before_the_upgrade_raises_the_uid_validity_that_a_fast_clock_gave() {
+    for ahead_days in [1, 49, 7 * 365] {
+        let added_at = ADDED_AT + ahead_days * 86_400;
+        let [mut upgraded, mut restored] = [added_at; 2].map(with_unstamped_accounts);
+        finish_upgrade(&mut upgraded);
+        restored.lead_in(Epoch(9).next_timeline(ADDED_AT + 60).unwrap());
+        assert!(
+            restored.validity(INBOX).0 > upgraded.validity(INBOX).0,
+            "{ahead_days} days"
+        );
+    }
+}
+
+#[test]
 fn an_account_of_level_1_whose_deletion_is_undone_is_above_the_one_that_followed_it() {
     let [mut given_up, mut kept] = [1_710_000_000, 1_720_000_000].map(|epoch| {
         let mut lone = with_unstamped_accounts(1_700_000_000);

@@ -135,6 +135,36 @@ async fn a_run_of_silent_stores_hides_no_change_of_another_session() {
 }
 
 #[tokio::test]
+async fn a_silent_store_gives_its_flags_if_a_later_change_was_told_before_its_ok() {
+    let (world, mut client) = World::with_messages(2).await;
+    // Right after the run, another session takes away the flag that its second command has set.
+    world.meddle(|mail, request| {
+        let reply = mail.call(request.clone());
+        if let Operation::Change(Change::StoreEach {
+            folder,
+            mut changes,
+        }) = request.operation
+        {
+            changes[1].edit = candor_mail::FlagEdit::Remove;
+            mail.call(crate::support::change(Change::StoreEach {
+                folder,
+                changes,
+            }))?;
+        }
+        reply
+    });
+    // The first changes nothing, so it reads its flags, and hears of that change.
+    let commands = [r"STORE 1 -FLAGS \Draft", r"STORE 2 +FLAGS.SILENT \Seen"];
+    let answers = pipelined(&mut client, &commands.map(String::from)).await;
+    assert!(answers[0].contains("* 2 FETCH"), "{answers:?}");
+    assert!(
+        answers[1].contains("* 2 FETCH (UID 2 FLAGS ())"),
+        "{answers:?}"
+    );
+    client.check("SEARCH SEEN", &["* SEARCH", "a OK"]).await;
+}
+
+#[tokio::test]
 async fn a_store_that_is_refused_takes_no_other_of_its_run_along() {
     let (_, mut client) = World::with_messages(3).await;
     let mut commands = numbered(3, r"STORE # +FLAGS \Seen");

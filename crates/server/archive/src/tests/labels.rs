@@ -94,6 +94,20 @@ async fn an_archive_that_was_begun_anew_is_not_mixed_up_with_the_first() {
 }
 
 #[tokio::test]
+async fn an_archive_that_has_lost_both_descriptions_is_refused_until_its_owner_writes_them_again() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    node.join().await.unwrap();
+    let name = node.description().name();
+    volumes.run(&format!("rm old/*/{name} old/{name}/description"));
+    let choose = || History::choose(node.bucket().clone(), KEY, None, UnixMs::now());
+    assert!(choose().await.is_err());
+    let restarted = volumes.node(node.ownership());
+    assert_eq!(restarted.join().await.unwrap().len(), 2);
+    assert_eq!(choose().await.unwrap().description().name(), name);
+}
+
+#[tokio::test]
 async fn a_takeover_that_was_interrupted_keeps_its_label() {
     let volumes = Volumes::new();
     let (node, recorded) = (volumes.node(Ownership::NoArchive), Ownership::Owner(LABEL));

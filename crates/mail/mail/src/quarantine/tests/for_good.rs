@@ -217,12 +217,15 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
             other => panic!("{other:?}"),
         }
     };
-    for lost in [&[GRAVEYARD][..], &[GRAVEYARD, RECEIPTS]] {
+    let losses = [&[GRAVEYARD][..], &[GRAVEYARD, RECEIPTS]];
+    for (lost, has_skipped) in losses.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (mut trio, _) = with_mail();
         // The first folder after the restart skips some ids.
         let (name, uses) = ("First".into(), Default::default());
-        trio.change(BOB, Change::CreateFolder { name, uses })
-            .unwrap();
+        if has_skipped {
+            trio.change(BOB, Change::CreateFolder { name, uses })
+                .unwrap();
+        }
         assert_eq!(fill(&mut trio, SOURCE), SOURCE);
         trio.change(BOB, Change::DeleteAccount).unwrap();
         trio.lose(lost);
@@ -241,12 +244,14 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
         let skipped =
             crate::account::graveyard::IDS_OF_UNRECORDED_NAMES + 128 * report.skips as u32;
         match lost.len() {
+            // "Old" has taken that skip itself.
+            1 if !has_skipped => assert_eq!(uid_validity.0, SOURCE.0 + 2 + skipped + 128),
             // The highest is known. The folder "Old" had the id after it.
             1 => assert_eq!(uid_validity.0, SOURCE.0 + 2 + skipped),
             // Above all that a transfer can have brought.
             _ => assert!(uid_validity.0 > 13 << 28, "{uid_validity:?}"),
         }
-        assert_ne!(fill(&mut trio, SOURCE), SOURCE);
+        assert!(fill(&mut trio, SOURCE).0 > SOURCE.0);
     }
 }
 
