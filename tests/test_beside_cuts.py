@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 from pathlib import Path
 
 from harness import mail
@@ -12,6 +13,8 @@ from harness.network_cluster import NetworkCluster
 from harness.system import wait_until
 
 USERS = 8
+# Over twice the time after which an active without etcd hands over.
+WATCH_SECONDS = 12
 
 
 class CutCase(Fleet, ClusterCase):
@@ -73,6 +76,19 @@ class ActiveWithoutEtcd(CutCase):
         self.cluster.network.partition([active], [self.cluster.etcd])
         spare.admin("POST", f"/v1/nodes/{active.id}/drain")
         self.await_move_from(active)
+
+    def test_it_keeps_a_database_that_no_other_copy_could_take(self) -> None:
+        self.start_hosts(3)
+        self.cluster.wait_healthy()
+        active, etcd = self.await_active(), self.cluster.etcd
+        backup = etcd.back_up()
+        self.cluster.network.partition([active], [etcd])
+        etcd.restore(backup)
+        self.cluster.others(active)[0].kill()
+        end = time.monotonic() + WATCH_SECONDS
+        while time.monotonic() < end:
+            self.deliver_to_all(active)
+            time.sleep(0.5)
 
     def await_move_from(self, leaving: Node) -> None:
         spare = self.cluster.nodes[-1]

@@ -193,6 +193,9 @@ impl Host {
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Reach(nodes) => self.answer_about_reach(nodes, asker),
             Question::Members => self.respond(asker, Response::Members(self.known_nodes())),
+            Question::Record(database) if self.0.copies.contains_key(&database) => {
+                self.answer_about_record(database, asker)
+            }
             Question::Time => self.respond(asker, Response::Time(UnixMs::now())),
             Question::Memory { enrol } => self.tell_memory(enrol, asker),
             Question::Disk(disk, order) => self.obey_disk_order(disk, order, asker),

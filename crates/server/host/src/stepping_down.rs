@@ -1,23 +1,77 @@
 //! Hands this node's actives over before it stops, so that no database has to notice its absence.
 //! Also hands over those that need the coordinator, while only other nodes reach it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::Database;
-use candor_replica::{Input, NodeId, RoleName, Stopping};
+use candor_replica::{CoordinatorRequest, Input, NodeId, RoleName, Stopping};
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Host;
 use crate::copy::Work;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CUT_OFF_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// After an outage the nodes do not all reach the coordinator again at the same moment.
 const CUT_OFF_LOOKS: u32 = 5;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// From this level on, every node answers [`Question::Record`].
+const RECORD_QUESTION_LEVEL: u64 = 5;
+
+/// What another node has read in the coordinator's record of a database.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordSeen {
+    version: u64,
+    is_doubted: bool,
+}
+
+/// An active whose change of the record the coordinator has not answered.
+struct StuckActive {
+    database: DatabaseId,
+    proposed_version: u64,
+    ackers: Vec<NodeId>,
+}
+
+impl StuckActive {
+    /// If the coordinator has gone back, a successor would depose this copy, and then wait for all copies.
+    async fn has_successor(&self, host: &Host) -> bool {
+        let can_succeed = async |&node: &NodeId| {
+            let asking = host.ask(node, Question::Record(self.database));
+            let Ok(Response::Record(seen)) = timeout(ANSWER_TIMEOUT, asking).await else {
+                return false;
+            };
+            !seen.is_doubted && seen.version.saturating_add(1) >= self.proposed_version
+        };
+        let answers = join_all(Vec::from_iter(self.ackers.iter().map(can_succeed)));
+        answers.await.contains(&true)
+    }
+}
 
 impl Host {
+    pub(crate) fn answer_about_record(&self, database: DatabaseId, asker: Asker) {
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let coordinator = &host.0.coordinator;
+            let reading = coordinator.ask(database, CoordinatorRequest::Read);
+            let response = match timeout(ANSWER_TIMEOUT, reading).await {
+                Ok(Ok(reply)) if coordinator.write_problem().is_none() => {
+                    Response::Record(RecordSeen {
+                        version: reply.assignment.version,
+                        is_doubted: reply.assignment.doubted,
+                    })
+                }
+                _ => Response::Nothing,
+            };
+            host.respond(asker, response);
+        });
+    }
+
     /// The copies that are still active stop for good. Ends once they have left word of that, so that
     /// two copies can start without the third. The caller bounds the wait.
     pub async fn leave_word_of_stop(&self) {
@@ -66,38 +120,34 @@ pub(crate) async fn yield_while_cut_off(host: Host) {
     loop {
         candor_cluster::sleep_aligned(CUT_OFF_LOOK_INTERVAL).await;
         let earlier = std::mem::take(&mut looks);
-        if host.0.coordinator.is_reachable() {
+        if host.0.coordinator.is_reachable() || host.level() < RECORD_QUESTION_LEVEL {
             continue;
         }
-        let stuck = ackers_of_stuck_actives(&host);
-        let try_from = async |&node: &NodeId| {
-            let reach = host.reach_of(node, Vec::new()).await?;
-            reach.coordinator_problem.is_none().then_some(node)
-        };
-        let ackers = BTreeSet::from_iter(stuck.values().flatten().copied());
-        let able = join_all(Vec::from_iter(ackers.iter().map(try_from))).await;
-        for (id, ackers) in stuck {
-            if ackers.iter().any(|&it| able.contains(&Some(it))) {
-                let count = earlier.get(&id).map_or(1, |it| it.saturating_add(1));
-                looks.insert(id, count);
-                if count >= CUT_OFF_LOOKS {
-                    host.drive(id, [Work::Input(Input::StepDown)]);
-                }
+        let stuck = stuck_actives(&host);
+        let asking = Vec::from_iter(stuck.iter().map(|it| it.has_successor(&host)));
+        let answers = join_all(asking).await;
+        for (active, _) in stuck.iter().zip(answers).filter(|it| it.1) {
+            let id = active.database;
+            let count = earlier.get(&id).map_or(1, |it| it.saturating_add(1));
+            looks.insert(id, count);
+            if count >= CUT_OFF_LOOKS {
+                host.drive(id, [Work::Input(Input::StepDown)]);
             }
         }
     }
 }
 
-fn ackers_of_stuck_actives(host: &Host) -> BTreeMap<DatabaseId, Vec<NodeId>> {
-    let ackers = |database: &Database| {
-        let replica = Some(database.replica()).filter(|it| it.awaits_swap())?;
-        let ackers = replica
-            .status()
-            .passives
-            .into_iter()
-            .filter(|it| it.is_acker);
-        Some(ackers.map(|it| it.node).collect())
+fn stuck_actives(host: &Host) -> Vec<StuckActive> {
+    let stuck = |database, copy: &Database| {
+        let proposed_version = copy.replica().proposed_version()?;
+        let passives = copy.replica().status().passives.into_iter();
+        let ackers = passives.filter(|it| it.is_acker).map(|it| it.node);
+        Some(StuckActive {
+            database,
+            proposed_version,
+            ackers: ackers.collect(),
+        })
     };
     let copies = host.0.copies.iter();
-    (copies.filter_map(|(&id, copy)| Some((id, copy.inspect(ackers).ok()??)))).collect()
+    (copies.filter_map(|(&id, copy)| copy.inspect(|it| stuck(id, it)).ok()?)).collect()
 }

@@ -94,6 +94,8 @@ pub(crate) enum Question {
     Remember(BTreeMap<DatabaseId, Lsn>),
     /// From level 5 on: a question for a node that the asker cannot reach.
     Pass(NodeId, crate::peers::detours::Passed),
+    /// From level 5 on: the coordinator's record, read just now by a node that can write it.
+    Record(DatabaseId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +124,7 @@ pub(crate) enum Response {
     Witness(Witness),
     Disk(Result<(), crate::DiskRefusal>),
     Admin(Bytes),
+    Record(crate::stepping_down::RecordSeen),
 }
 
 impl Frame {

@@ -5,9 +5,10 @@ use crate::roles::Role;
 use crate::{CopyStatus, RoleName};
 
 impl Replica {
-    /// Whether it serves, and has a change of its record that the coordinator has not answered.
-    pub fn awaits_swap(&self) -> bool {
-        self.serving().is_some() && self.cx.coordinator.proposal().is_some()
+    /// If it serves, the version of a change of its record that the coordinator has not answered.
+    pub fn proposed_version(&self) -> Option<u64> {
+        self.serving()?;
+        Some(self.cx.coordinator.proposal()?.version)
     }
 
     pub fn status(&self) -> CopyStatus {
