@@ -1,10 +1,12 @@
 """Where etcd may lack the note of an order, or a restore leaves one out, nobody gets in by that."""
 
+import contextlib
+import json
 import unittest
 
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
-from harness.cluster import address
+from harness.cluster import Node, address
 from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
@@ -54,6 +56,45 @@ class Forced(AccountSteps, SetAsideCase):
         wait_until(lambda: any("/databases/" in it for it in self.etcd.contents()), "the record to be put back")
         self.cluster.wait_healthy()
         self.assert_all_wait_for_the_operator()
+
+    def test_logins_wait_if_the_nodes_restart_between_that_wipe_and_the_next_activation(self) -> None:
+        def last_seen(node: Node) -> dict:
+            with contextlib.suppress(OSError, ValueError):
+                return json.loads((node.data / "etcd-seen").read_text().partition("\n")[0])
+            return {}
+
+        self.lose_and_force(self.suspend)
+        nodes = self.cluster.nodes
+        wait_until(lambda: all(last_seen(it).get("nonce") for it in nodes), "the nodes to save what etcd is")
+        in_parallel(lambda node: node.kill(), nodes)
+        self.etcd.wipe()
+        for node in nodes:
+            node.start()
+            wait_until(lambda node=node: any(last_seen(node).get("ended", [])), "the node to notice the wipe")
+            node.kill()
+        in_parallel(lambda node: node.start(), nodes)
+        self.cluster.wait_healthy()
+        self.assert_all_wait_for_the_operator()
+
+    # Known issue: a hang raises no raft term, and the note is only on the disks that the forcing does without.
+    @unittest.expectedFailure
+    def test_an_order_that_was_given_while_etcd_hung_outlasts_a_forcing(self) -> None:
+        self.cluster.wait_healthy()
+        wait_until(lambda: "raft_term" in str(self.etcd.contents()), "the notes to count as complete")
+
+        def suspend_during_a_hang() -> None:
+            status = self.cluster.living().status
+            self.etcd.pause()
+            wait_until(lambda: not status()["coordinator_reachable"], "the hang to be noticed")
+            self.suspend()
+            for node in self.cluster.nodes:
+                node.kill()
+                (node.data / "unnoted-orders").unlink(missing_ok=True)
+            self.etcd.resume()
+            in_parallel(lambda node: node.start(), self.cluster.nodes)
+
+        self.lose_and_force(suspend_during_a_hang)
+        self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 
     def test_an_order_is_in_force_but_not_confirmed_while_etcd_and_a_node_are_away(self) -> None:
         self.cluster.wait_healthy()

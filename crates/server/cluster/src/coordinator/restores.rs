@@ -72,8 +72,6 @@ pub(super) struct Sighting {
     asked_at: Instant,
     connections: u64,
     raft_term: u64,
-    /// This process has found the coordinator wiped or restored.
-    has_forgotten: bool,
 }
 
 /// A time during which the coordinator has neither forgotten anything nor been down.
@@ -183,7 +181,6 @@ impl Coordinator {
                 asked_at: Instant::now(),
                 connections: 0,
                 raft_term: 0,
-                has_forgotten: false,
             });
         }
     }
@@ -213,9 +210,11 @@ impl Coordinator {
         Some(UnbrokenRun { nonce, raft_term })
     }
 
-    /// Whether it has been wiped or restored since this node's last process saw it.
+    /// Whether this node has ever found it wiped or restored, also before a restart.
     pub fn has_forgotten(&self) -> bool {
-        self.sighting().lock().is_some_and(|it| it.has_forgotten)
+        self.sighting()
+            .lock()
+            .is_some_and(|it| it.ended[0].is_some())
     }
 
     pub(super) fn was_just_in(&self, generation: u64) -> bool {
@@ -360,7 +359,6 @@ impl Coordinator {
         }
         let mut ended = sighting.map(|it| it.ended).unwrap_or_default();
         let has_ended = last_nonce.is_some() && last_nonce != found.nonce();
-        let has_forgotten = has_ended || sighting.is_some_and(|it| it.has_forgotten);
         if has_ended {
             ended.rotate_right(1);
             ended[0] = last_nonce;
@@ -374,7 +372,6 @@ impl Coordinator {
             asked_at,
             connections: *self.connections_made().borrow(),
             raft_term: found.progress.map_or(0, |it| it.raft_term),
-            has_forgotten,
         });
         if last.is_some_and(|last| last.id != found.id()) {
             tracing::warn!(
