@@ -55,6 +55,22 @@ class Added(Fleet, ClusterCase):
         again = self.add(request)
         wait_until(lambda: opens(between, again), "the new token to count")
 
+    def test_it_does_so_too_once_the_token_that_such_a_node_lists_has_ended(self) -> None:
+        port = claim_ports()
+        added = self.run_added(4, port)
+        config = added.entry["config"]
+        first_token = token_in(config)
+        lists_first = self.run_added(5, claim_ports())
+        added.kill()
+        config.unlink()
+        self.run_added(4, port)
+        nodes = self.cluster.nodes
+        wait_until(lambda: not any(opens(it, first_token) for it in nodes), "the first token to end")
+        lists_second = self.run_added(6, claim_ports())
+        third_token = self.add(request_for(port))
+        wait_until(lambda: opens(lists_first, third_token), "the new token to open node 5")
+        wait_until(lambda: opens(lists_second, third_token), "the new token to open node 6")
+
     def test_a_node_gets_no_token_of_another_that_has_run(self):
         port = claim_ports()
         added, own = self.run_added(4, port), token_in(self.first.entry["config"])

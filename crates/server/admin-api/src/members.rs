@@ -95,6 +95,8 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
         }
         if let Some(hash) = token.as_ref().map(|it| token_hash(id, it)) {
             let (mut first, reissued) = (overseer.valid_tokens(), &mut orders.members.reissued);
+            // The first token may have ended, but configs still list it.
+            first.extend(reissued.iter().map(|it| it.0.clone()));
             // This runs again once the change is made, and then knows the new one too.
             first.remove(&hash);
             first.retain(|it| it.0 == id && reissued.iter().all(|(_, later)| later != it));

@@ -78,7 +78,13 @@ impl Cluster {
         }
         let is_new = |it: &&TokenHash| self.token_hashes.iter().all(|listed| listed.0 != it.0);
         let all = (self.token_hashes.iter()).chain(known.token_hashes.iter().filter(is_new));
-        let reissued = (known.reissued.iter()).filter(|it| self.token_hashes.contains(&it.0));
+        let serial = |it: &TokenHash| known.credential_serials.get(&it.1);
+        let listed = (known.reissued.iter()).filter(|it| self.token_hashes.contains(&it.1));
+        let listed = Vec::from_iter(listed);
+        let reissued = known.reissued.iter().filter(|(first, later)| {
+            self.token_hashes.contains(first)
+                || (listed.iter()).any(|it| it.0 == *first && serial(&it.1) < serial(later))
+        });
         let all = all.chain(reissued.map(|it| &it.1));
         (all.filter(|it| !known.removed.contains(&it.0) && !known.is_replaced(it.0, &it.1))
             .cloned())
