@@ -81,6 +81,17 @@ class Forced(AccountSteps, SetAsideCase):
         results = [self.login_result(REVOKED, it) for it in (NEW_PASSWORD, made["password"])]
         self.assertEqual(results, ["OK", "AUTHENTICATIONFAILED"])
 
+    def test_a_refused_revocation_suspends_nobody(self) -> None:
+        self.order("user app-password add", REVOKED, "phone")
+
+        def mistype() -> None:
+            self.send(REVOKED, "lost")
+            self.refusal("user app-password revoke", REVOKED, "fone")
+
+        self.lose_and_force(mistype)
+        self.assertNotIn(REVOKED, self.order("database confirm-accounts", "--all"))
+        self.assertEqual(self.login_result(REVOKED), "OK")
+
     def test_all_wait_if_more_orders_were_undone_than_are_noted(self) -> None:
         def suspend_all_but_one() -> None:
             for number in range(NOTED_ORDERS + 1):

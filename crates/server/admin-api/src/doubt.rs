@@ -204,6 +204,7 @@ async fn find_lack(
             && it.commit >= note.commit
     });
     Ok(match meaning {
+        Meaning::FirstAddress(account) if revokes_nothing(note, &account) => Lack::Nothing,
         Meaning::FirstAddress(account) => Lack::Order(Box::new(account)),
         _ if ended_deleted || note.is_for_name() => Lack::Nothing,
         Meaning::Unused => Lack::OrderAndAccount,
@@ -216,6 +217,16 @@ async fn find_lack(
         Meaning::Orphan { alias, .. } if binds_alias => Lack::OrderOfAlias(alias.account),
         _ => Lack::Nothing,
     })
+}
+
+/// A refused revocation is noted too, since it may be a repeat. A locked account only stands in
+/// for one that is lost, and tells nothing of its app passwords.
+fn revokes_nothing(note: &SafeguardNote, account: &NamedAccount) -> bool {
+    let Safeguard::RevokedAppPassword(name) = &note.safeguard else {
+        return false;
+    };
+    let mut passwords = account.profile.access.app_passwords.iter();
+    account.profile.account.password_hash != LOCKED_HASH && passwords.all(|it| it.name != *name)
 }
 
 /// For a suspension or a hold.
