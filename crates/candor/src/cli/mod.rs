@@ -26,6 +26,7 @@ mod members;
 pub mod migrate;
 mod moves;
 mod node;
+mod other_logs;
 mod put_back;
 mod quarantine;
 pub mod restore;

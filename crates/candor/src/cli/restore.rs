@@ -4,10 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use candor_admin_api::later_orders::Latest;
 use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
-use candor_cluster::Safeguards;
+use candor_cluster::{Safeguard, Safeguards};
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
@@ -21,8 +20,9 @@ use candor_store::Config;
 use super::archive::{Source, archived_identity};
 use super::client::Client;
 use super::init::{Host, parse_host};
+use super::other_logs;
 use super::restored_level::RestoredPages;
-use super::restored_orders::{find_undone, has_every_order};
+use super::restored_orders::{find_undone, has_every_order, rank};
 use super::words::count;
 use crate::dev::Identity;
 
@@ -137,11 +137,8 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         )?;
     }
     let at = options.at.unwrap_or(UnixMs::LATEST);
-    let growth =
+    let mut growth =
         super::restored_growth::plan(history, &layout, at, options.accept_data_loss).await?;
-    for node in layout.nodes.iter().filter(|_| !growth.members.is_empty()) {
-        DataFolder::save_members(&dir.join(format!("node{node}/data")), &growth.members)?;
-    }
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
     let mut level = 0;
@@ -173,18 +170,26 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         };
         tell(database, &restored);
         level = super::restored_level::find(disks[0], config)?.max(level);
-        let mut orders = Safeguards::default();
+        let mut others = other_logs::given_up(history, database, at).await?;
         if options.at.is_some() || restored.cut_short_by.is_some() || !growth.empty.is_empty() {
-            orders = find_undone(
-                RestoredPages::new(disks[0], config),
-                Latest::new(latest, database),
-            )
-            .await?;
+            others.extend(other_logs::later(history, latest, database, at).await?);
         }
+        let mut orders = Safeguards::default();
+        for other in &others {
+            find_undone(RestoredPages::new(disks[0], config), other, &mut orders).await?;
+        }
+        rank(&mut orders.notes);
+        growth.members.has_had_holds |= orders
+            .notes
+            .iter()
+            .any(|it| it.safeguard == Safeguard::LegalHold);
         if may_lack_orders {
             orders.merge(&Safeguards::unknown());
         }
         undone.extend((orders != Safeguards::default()).then_some((database, orders)));
+    }
+    for node in layout.nodes.iter().filter(|_| !growth.members.is_empty()) {
+        DataFolder::save_members(&dir.join(format!("node{node}/data")), &growth.members)?;
     }
     for node in &layout.nodes {
         let folder = dir.join(format!("node{node}/data"));

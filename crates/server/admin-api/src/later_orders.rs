@@ -7,6 +7,7 @@ use candor_cluster::{Safeguard, StorageSecret};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, Answer, Offline, Operation, Profile, Query, Refusal, Request};
 use candor_mail::{RetentionAnswer, RetentionQuery, Unanswered};
+use candor_store::Epoch;
 
 use crate::user_restore::archived::Archived;
 
@@ -57,6 +58,10 @@ impl AccountState {
         Ok(Some(Self { profile, is_held }))
     }
 
+    pub fn created_in(&self) -> Epoch {
+        self.profile.incarnation.created_in()
+    }
+
     pub fn orders_between(then: Option<&Self>, now: Option<&Self>) -> Vec<Safeguard> {
         let has_begun =
             |state: fn(&Self) -> bool| now.is_some_and(state) && !then.is_some_and(state);
@@ -70,6 +75,13 @@ impl AccountState {
         };
         orders.extend(match now {
             None => Some(Safeguard::Deletion),
+            // Its hash is that of all external accounts, so it does not tell two owners apart.
+            Some(it)
+                if then.account.password_hash == candor_login::EXTERNAL
+                    && it.incarnation.account_id() != then.incarnation.account_id() =>
+            {
+                Some(Safeguard::Deletion)
+            }
             Some(it) if it.account.password_hash == then.account.password_hash => None,
             Some(it) if it.incarnation.has_same_sessions(&then.incarnation) => None,
             Some(_) => Some(Safeguard::NewPassword),
@@ -89,16 +101,31 @@ impl AccountState {
 pub struct Latest<'a> {
     history: &'a History,
     database: DatabaseId,
+    at: UnixMs,
     opened: BTreeMap<DatabaseId, Archived>,
 }
 
 impl<'a> Latest<'a> {
     pub fn new(history: &'a History, database: DatabaseId) -> Self {
+        Self::as_of(history, database, UnixMs::LATEST)
+    }
+
+    pub fn as_of(history: &'a History, database: DatabaseId, at: UnixMs) -> Self {
         Self {
             history,
             database,
+            at,
             opened: BTreeMap::new(),
         }
+    }
+
+    pub async fn are_confirmed(&mut self) -> Result<bool, ArchiveError> {
+        let job =
+            |pages: &mut Offline| match ask(pages, &Address::anyone(), Query::AccountsConfirmed) {
+                Err(Unanswered::Refused(Refusal::AccountsInDoubt)) => Ok(false),
+                answer => answer.map(|_| true),
+            };
+        self.read(self.database, job).await
     }
 
     pub async fn addresses(&mut self) -> Result<Vec<Address>, ArchiveError> {
@@ -150,7 +177,7 @@ impl<'a> Latest<'a> {
                 let cluster = self.history.description();
                 let identity =
                     StorageSecret(cluster.storage_secret).identity_in(cluster.cluster_id, database);
-                let snapshot = self.history.snapshot(database, identity, UnixMs::LATEST);
+                let snapshot = self.history.snapshot(database, identity, self.at);
                 place.insert(Archived::new(snapshot.await?))
             }
         };

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Position};
+use candor_store::{Epoch, Identity, Position};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::timeline::REQUESTS_IN_FLIGHT;
+use crate::timeline::{REQUESTS_IN_FLIGHT, Timeline};
 use crate::{CompletenessMark, History, Result, UnixMs};
 
 /// Twice the time within which a working cluster marks a moment as archived.
@@ -135,15 +135,26 @@ impl History {
         let Some(timeline) = self.newest_timeline(database).await? else {
             return Ok(None);
         };
+        Ok(Some(Self::end_of(&timeline).await?))
+    }
+
+    pub(super) async fn pin_to_timeline(&self, database: DatabaseId, epoch: Epoch) -> Result<()> {
+        // No record is read, so no identity is needed.
+        let end = Self::end_of(&Timeline::new(self, database, Identity([0; 16]), epoch)).await?;
+        self.0.bounds.lock().ends.insert(database, end);
+        Ok(())
+    }
+
+    async fn end_of(timeline: &Timeline) -> Result<End> {
         let tail = timeline.tails().await?.iter().map(|it| it.end).max();
         let in_sets = timeline.sets().await?.iter().map(|it| it.through).max();
         let in_log = timeline.last_segment(|_| true).await?.map(|it| it.end);
         let log = in_log.max(in_sets).unwrap_or_default();
-        Ok(Some(End {
+        Ok(End {
             timeline: timeline.epoch,
             log,
             tail: tail.filter(|&it| it > log),
-        }))
+        })
     }
 
     /// Where accounts have moved, any database's timeline may have raised their UIDVALIDITYs.

@@ -141,7 +141,7 @@ impl History {
 
 impl Timeline {
     /// Where this log left that timeline, if it did, and a page set says so.
-    async fn fork_from(&self, timeline: Epoch) -> Result<Option<Position>> {
+    pub(super) async fn fork_from(&self, timeline: Epoch) -> Result<Option<Position>> {
         let Some(set) = self.sets().await?.pop() else {
             return Ok(None);
         };
@@ -171,7 +171,7 @@ impl Timeline {
     }
 
     /// Without such a segment, the newest page set bounds it.
-    async fn last_changed(&self) -> Result<When> {
+    pub(super) async fn last_changed(&self) -> Result<When> {
         let (stated, object) = match (self.last_change().await?, self.sets().await?.pop()) {
             (Some(last), Some(set)) if self.has_log_between(last.end, set.through).await? => {
                 (last.time, self.segment_object(last))

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bounds;
+mod branches;
 mod caches;
 mod choice;
 mod find;
@@ -15,6 +16,7 @@ mod tails;
 pub use audit::Audit;
 pub(crate) use audit::Defects;
 pub use bounds::RestoreBounds;
+pub use branches::Branch;
 pub(crate) use caches::Caches;
 pub(crate) use choice::{Served, When};
 pub use find::OwnLog;

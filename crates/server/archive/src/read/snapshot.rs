@@ -16,7 +16,7 @@ pub struct Snapshot {
     manifest: Manifest,
     /// The versions that the log has given to pages since the set began.
     changed: BTreeMap<PageId, Lsn>,
-    end: Position,
+    pub(super) end: Position,
     has_later_changes: bool,
     /// The changes that were saved in the next millisecond, if those were asked for.
     steps: Vec<(Lsn, BTreeSet<PageId>)>,

@@ -20,6 +20,8 @@ const MAX_DROPPED_EPOCHS: usize = 16;
 /// A log that reaches this position in this epoch has the order.
 pub type Commit = (Epoch, Position);
 
+const BEFORE_RESTORE: Commit = (Epoch(0), Position(u64::MAX));
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Safeguard {
@@ -62,7 +64,7 @@ impl SafeguardNote {
             account,
             safeguard,
             is_lifted: false,
-            commit: (Epoch(0), Position(u64::MAX)),
+            commit: BEFORE_RESTORE,
             name: None,
         }
     }
@@ -104,6 +106,9 @@ impl Record for Safeguards {
 }
 
 impl Safeguards {
+    /// They must fit into one value in etcd, which each login reads until the accounts are confirmed.
+    pub const MAX_UNDONE_BY_RESTORE: usize = 512;
+
     /// For a database that may lack any order. No log has this commit.
     pub fn unknown() -> Self {
         Self {
@@ -132,8 +137,15 @@ impl Safeguards {
             !later.any(|it| it.safeguard.covers(&old.safeguard))
         });
         self.notes.sort_by_key(|it| it.commit);
-        let oldest = ..self.notes.len().saturating_sub(MAX_NOTES);
-        (self.dropped).extend(self.notes.drain(oldest).map(|it| it.commit));
+        let (restored, given): (Vec<_>, _) = self
+            .notes
+            .drain(..)
+            .partition(|it| it.commit == BEFORE_RESTORE);
+        for (mut notes, limit) in [(restored, Self::MAX_UNDONE_BY_RESTORE), (given, MAX_NOTES)] {
+            let oldest = ..notes.len().saturating_sub(limit);
+            (self.dropped).extend(notes.drain(oldest).map(|it| it.commit));
+            self.notes.append(&mut notes);
+        }
         self.dropped.extend(&other.dropped);
         self.dropped.sort_by(|one, other| other.cmp(one));
         self.dropped.dedup_by_key(|it| it.0);
