@@ -148,6 +148,9 @@ pub enum Query {
     IdsGiven,
     /// `StoredIds`, of the first of `uids` that exist. From level 5 on.
     StoredIds { folder: FolderId, uids: UidSet },
+    /// `Sizes`, of the first of `uids` that exist. From level 5 on.
+    Sizes { folder: FolderId, uids: UidSet },
 }
 
 pub const HAS_FOLDER_LEVEL: u64 = 5;
+pub const SIZES_LEVEL: u64 = 5;

@@ -140,6 +140,20 @@ pub enum Answer {
         ids: Vec<(Uid, u64)>,
         next: Option<Uid>,
     },
+    /// Ask again for the UIDs from `next` on.
+    Sizes {
+        sizes: Vec<MessageSize>,
+        next: Option<Uid>,
+    },
+}
+
+/// All that POP3 lists of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageSize {
+    pub uid: Uid,
+    pub bytes: u64,
+    pub is_seen: bool,
+    pub has_keywords: bool,
 }
 
 /// What has become of an account that existed at some time.

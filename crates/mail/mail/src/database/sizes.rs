@@ -43,6 +43,7 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
             ..
         } => source.len(),
         Answer::Exported(found) => found.bytes(),
+        Answer::Sizes { sizes, .. } => size_of_val(&sizes[..]),
         Answer::EmailIds { ids, .. } => size_of_val(&ids[..]),
         Answer::SaveDates { dates, .. } => size_of_val(&dates[..]),
         Answer::Summaries(it) => it.found.iter().map(|it| it.bytes.len()).sum(),

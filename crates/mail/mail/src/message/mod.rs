@@ -7,5 +7,6 @@ pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod filing;
 pub(crate) mod flags;
+mod sizes;
 pub(crate) mod stored;
 pub(crate) mod uploads;

@@ -186,6 +186,7 @@ pub(crate) fn query(
         }
         Query::IdsGiven => Answer::IdsGiven(open(pages)?.header.ids_given()),
         Query::StoredIds { folder, uids } => open(pages)?.stored_ids(pages, *folder, uids)?,
+        Query::Sizes { folder, uids } => open(pages)?.sizes(pages, *folder, uids)?,
         Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,
         Query::Marked { folder } => {
             let mailbox = open(pages)?;

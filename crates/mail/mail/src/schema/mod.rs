@@ -36,6 +36,7 @@ pub(crate) use outbox::*;
 pub(crate) use receipts::*;
 use records::Single;
 pub(crate) use retention::*;
+pub(crate) use rows::EntrySize;
 pub(crate) use shared::*;
 pub(crate) use slots::*;
 pub(crate) use stand_in::*;

@@ -102,6 +102,27 @@ impl Stored for Entry {
     }
 }
 
+/// The start of an [`Entry`]. Its keywords are counted, which is far quicker than decoding them.
+pub(crate) struct EntrySize {
+    pub bytes: u64,
+    pub keywords: usize,
+}
+
+impl Stored for EntrySize {
+    fn encode(&self, _: &mut Vec<u8>) {
+        unreachable!("only whole entries are stored");
+    }
+
+    fn decode(bytes: &[u8]) -> Decoded<Self> {
+        let mut from = Reader(bytes);
+        let _modseq_and_system_flags: ([u8; 8], u8) = from.take()?;
+        let keywords = from.list(|from| from.take::<&[u8]>().map(drop))?.len();
+        from.date()?;
+        let bytes = from.take()?;
+        Ok(Self { bytes, keywords })
+    }
+}
+
 impl Fields for Flags {
     fn write_fields(&self, out: &mut Vec<u8>) {
         write(out, (self.system, &self.keywords));

@@ -3,6 +3,7 @@
 use candor_mail::{
     Address, Answer, Change, FlagEdit, Flags, Folder, FolderId, INBOX, Incarnation, Message,
 };
+use candor_mail::{MessageSize, SIZES_LEVEL};
 use candor_mail::{ModSeq, Operation, Packed, Query, Refusal, Request, Uid, UidSet, UidValidity};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -66,13 +67,13 @@ impl<S: MailService> Maildrop<S> {
         this.listed.reserve_exact(uids.len() as usize);
         let mut with_keywords = UidSet::new();
         while !uids.is_empty() {
-            let (messages, next) = this.messages(uids.clone(), 0).await?;
-            let marked = messages.iter().filter(|it| !it.flags.keywords.is_empty());
+            let (messages, next) = this.sizes(uids.clone()).await?;
+            let marked = messages.iter().filter(|it| it.has_keywords);
             with_keywords.extend(marked.map(|it| it.uid.0));
             this.listed.extend(messages.iter().map(|it| Listed {
                 uid: it.uid,
                 bytes: it.bytes as u32,
-                is_seen: it.flags.has(Flags::SEEN),
+                is_seen: it.is_seen,
             }));
             uids.remove_range(..next.map_or(u32::MAX, |it| it.0));
         }
@@ -143,6 +144,24 @@ impl<S: MailService> Maildrop<S> {
         match self.kept.as_ref().and_then(|it| it.get(&uid)) {
             Some(name) if **name != *WITHHELD => out.extend(name.as_bytes()),
             _ => out.extend(uidls::usual(self.validity, uid)),
+        }
+    }
+
+    async fn sizes(&self, uids: UidSet) -> Result<(Vec<MessageSize>, Option<Uid>), Refusal> {
+        if self.service.level() < SIZES_LEVEL {
+            let (messages, next) = self.messages(uids, 0).await?;
+            let sizes = messages.iter().map(|it| MessageSize {
+                uid: it.uid,
+                bytes: it.bytes,
+                is_seen: it.flags.has(Flags::SEEN),
+                has_keywords: !it.flags.keywords.is_empty(),
+            });
+            return Ok((sizes.collect(), next));
+        }
+        let folder = self.folder;
+        match self.ask(Query::Sizes { folder, uids }).await? {
+            Answer::Sizes { sizes, next } => Ok((sizes, next)),
+            _ => Err(Refusal::Unavailable),
         }
     }
 

@@ -41,6 +41,8 @@ pub fn of_reply(reply: &Reply) -> Duration {
         Answer::Messages { messages, .. } => messages.iter().map(|it| of_row(&it.flags)).sum(),
         Answer::Matching { next: Some(_), .. } => Stride::USUAL.records() as u64 * RECORD_NANOS,
         Answer::SaveDates { dates, .. } => dates.len() as u64 * RECORD_NANOS,
+        Answer::Sizes { next: Some(_), .. } => Stride::USUAL.records() as u64 * RECORD_NANOS,
+        Answer::Sizes { sizes, .. } => sizes.len() as u64 * RECORD_NANOS,
         Answer::EmailIds { ids, .. } => ids.len() as u64 * RECORD_NANOS,
         Answer::Names(names) => names.len() as u64 * RECORD_NANOS,
         Answer::Folders(folders) | Answer::FoldersWithSalts(folders, _) => {
