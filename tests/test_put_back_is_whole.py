@@ -79,6 +79,23 @@ class PutBack(SetAsideCase):
         self.succeed("database put-back", 0)
         self.assertEqual(self.mail_in("Work"), [copied, saved])
 
+    def assert_mail_from_junk_returns_after(self, *commands: str) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        saved = self.deliver(ANN, "saved", 3000)
+        self.deliver(ANN, "other")
+        self.do("CREATE Junk", "CREATE Kept", "SELECT INBOX", "MOVE 1 Junk")
+        empty_inbox = ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.lose_and_force(lambda: self.do(*empty_inbox, "SELECT Junk", "MOVE 1 Kept"))
+        self.do(*empty_inbox, *commands)
+        self.cluster.command("database put-back", 0)
+        self.assertEqual(self.mail_in("Kept"), [saved])
+
+    def test_mail_that_had_been_saved_from_junk_returns_though_junk_was_deleted(self) -> None:
+        self.assert_mail_from_junk_returns_after("DELETE Junk")
+
+    def test_mail_that_had_been_saved_from_junk_returns_though_its_new_folder_was_deleted(self) -> None:
+        self.assert_mail_from_junk_returns_after("DELETE Kept", "SELECT Junk", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+
     def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         for number in range(4):

@@ -5,7 +5,7 @@
 //! | is in a place that both sides had | deleted |
 //! | is older than the parting, in a folder that the database has deleted since | deleted |
 //! | is older than the parting, and was moved from a place that the database has emptied too | deleted |
-//! | the same, but may have come from Trash or Junk, where its user did not want it | lost |
+//! | is either of those two, but may have come from Trash or Junk, where its user did not want it | lost |
 //! | was copied, or is in any doubt | lost |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,15 +28,20 @@ pub(super) async fn take_out(
     let all = gone.len();
     gone.retain(|it| !parting.was_shared(it));
     let older = older_and_uncopied((then, old), parting, gone).await?;
+    let both_emptied = match older.is_empty() {
+        true => None,
+        false => places_that_both_emptied((then, old), present, parting).await?,
+    };
+    let Some(both_emptied) = both_emptied else {
+        return Ok((all - gone.len()) as u64);
+    };
     let present_ids = BTreeSet::from_iter(present.folders.iter().map(|it| it.id.0));
     let is_folder_deleted = |place: &(u32, Uid)| {
         !present_ids.contains(&place.0) && parting.was_common(FolderId(place.0)) == Some(true)
     };
     let (mut deleted, moved): (BTreeSet<_>, BTreeSet<_>) =
         older.into_iter().partition(is_folder_deleted);
-    if !moved.is_empty()
-        && places_that_both_emptied((then, old), present, parting).await? >= moved.len() as u64
-    {
+    if both_emptied >= moved.len() as u64 {
         deleted.extend(moved);
     }
     gone.retain(|it| !deleted.contains(&(it.folder.0, it.uid)));
@@ -88,23 +93,30 @@ async fn older_and_uncopied(
 }
 
 /// How many old places the copy has emptied since the parting, and the database too. A moved message
-/// that is gone must have come from one. None counts if any is in Trash or Junk, or cannot be told.
+/// that is gone must have come from one. `None` if any is in Trash or Junk, or cannot be told.
 async fn places_that_both_emptied(
     (then, old): (&mut Reader<'_>, &Inventory),
     present: &Inventory,
     parting: &Parting,
-) -> Result<u64, ApiError> {
+) -> Result<Option<u64>, ApiError> {
     let (mut count, mut unwanted) = (0, expiring(old));
+    let is_deleted = |&id: &u32| {
+        present.folders.iter().all(|it| it.id.0 != id)
+            && parting.was_common(FolderId(id)) != Some(false)
+    };
+    if unwanted.keys().any(is_deleted) {
+        return Ok(None);
+    }
     unwanted.extend(expiring(present));
     for (&id, first_own) in parting.first_own_uids.iter().filter(|it| *it.1 > Uid(1)) {
         let Some(&after) = parting.last_common_changes.get(&id) else {
-            return Ok(0);
+            return Ok(None);
         };
         let folder = FolderId(id);
         let mut emptied = match then.ask(Query::Expunges { folder, after }).await {
             Ok(Answer::Expunges(Some(uids))) => uids,
             // The record is too short or damaged, or a migration had closed the folder.
-            _ => return Ok(0),
+            _ => return Ok(None),
         };
         emptied.remove_range(first_own.0..);
         match emptied
@@ -112,9 +124,9 @@ async fn places_that_both_emptied(
             .filter(|&it| !present.messages.contains_key(&(id, Uid(it))))
             .count()
         {
-            1.. if unwanted.contains_key(&id) => return Ok(0),
+            1.. if unwanted.contains_key(&id) => return Ok(None),
             both => count += both as u64,
         }
     }
-    Ok(count)
+    Ok(Some(count))
 }
