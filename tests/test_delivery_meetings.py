@@ -87,6 +87,10 @@ class Deliveries(test_sieve.SieveCase):
         self.begin('require "reject"; reject "no";', site='require "mailbox"; fileinto :copy :create "Journal";')
         self.assertEqual((self.replies([USER], letter(1)), self.stored()), ([550], [("Journal", "1", "")]))
 
+    def test_rejected_mail_is_not_kept_for_want_of_the_sites_folder(self):
+        self.begin('require "reject"; reject "no";', site='fileinto :copy "Missing";')
+        self.assertEqual((self.replies([USER], letter(1)), self.stored()), ([550], []))
+
     def test_a_relay_that_is_down_bounces_no_long_mail_that_is_only_redirected(self):
         self.begin('redirect "far@away.test";')
         self.order("user quota", USER, "100KB")

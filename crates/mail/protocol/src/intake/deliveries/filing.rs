@@ -49,7 +49,12 @@ impl<S: MailService> Deliveries<S> {
                     (Verdict::Keep, None) => (vec![delivery.own_folder()], Vec::new()),
                 };
                 let message = delivery.message(uploaded, last_piece, blocks, structure);
+                let is_rejected = redirects.is_empty()
+                    && matches!(verdict, Verdict::File(.., remarks)
+                        if remarks.rejection.is_some() && remarks.shared_folders.is_empty());
                 match delivery.file(service, filings, redirects, message).await {
+                    // Its sender is told, so it need not be kept.
+                    Err(refusal) if !refusal.is_temporary() && is_rejected => Some(Ok(Vec::new())),
                     Err(refusal)
                         if !refusal.is_temporary() && !matches!(verdict, Verdict::Keep) =>
                     {
