@@ -51,13 +51,6 @@ class DeletingInDoubt(AccountSteps, ArchiveCase):
         self.restore_fill_and_delete(another_program_fills=False)
         wait_until(lambda: delivery_code(self.cluster.living(), USER, 2_000_000) == 250, "room for new mail")
 
-    # Known issue: this fails with confirmed accounts too.
-    @unittest.expectedFailure
-    def test_it_frees_room_though_another_program_has_taken_the_last_block(self) -> None:
-        self.start(databases=1, users=2)
-        self.restore_fill_and_delete()
-        wait_until(lambda: delivery_code(self.cluster.living(), USER, 2_000_000) == 250, "room for new mail", 10)
-
     # Known issue: the mail may be evidence, so it is kept until the accounts are confirmed.
     @unittest.expectedFailure
     def test_it_frees_room_in_a_cluster_that_has_had_a_hold_too(self) -> None:

@@ -205,6 +205,12 @@ class Scenarios:
             client, before = self.client(self.active), device_bytes(self.active)
             for _ in range(5):
                 client.deliver()
+            # XFS takes a write from the ring only within a clock tick of the one before.
+            for _ in range(2000):
+                if (device_bytes(self.active) - before)["disk-ring", "write"]:
+                    break
+                client.deliver()
+                client.deliver()
             self.assertGreater((device_bytes(self.active) - before)["disk-ring", "write"], 0)
             self.disks.cut_power(*self.cluster.nodes, survivors="none", stall_seconds=0)
             self.etcd.start()
