@@ -13,7 +13,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Dirty pages](backlog-instead-of-dirty-pages.md) | A backlog of changes instead |
 | [The log's file](log-ring.md) | One ring |
 | [Log that must stay](log-segments.md) | Copied to immutable segments |
-| [A second log file](a-second-log-file.md) | Rejected: it stopped mail on small disks |
+| [A second log file](a-second-log-file.md) | Each log has a twin, which gives way on a full disk |
+| [Zeroing old log](zeroing-old-log.md) | Each copy zeroes what is over an hour old |
 | [One log a copy, or a disk](log-a-copy-or-a-disk.md) | One a copy |
 | [Bodies twice or once](bodies-twice-or-once.md) | Twice |
 | [Page size](page-size-and-extra-writes.md) | 16 KiB |
@@ -156,6 +157,9 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [The fault suite](fault-suite.md) | Searches that fail in different ways |
+| [Making checks fail](making-checks-fail.md) | Each fix is switched off in turn |
+| [Waits that must stay](waits-that-must-stay.md) | Each could be ended only by a guess |
+| [A second reading of the limits](second-reading-of-the-limits.md) | Some are open bugs, and not impossible |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [The model](model.md) | It runs the product's own rules |

@@ -31,7 +31,7 @@ In a fleet there is one more witness, the node that passed the 250 on. [It is as
 |---|---|---|
 | etcd goes back unseen | Three ways to notice: [a-restored-coordinator.md](a-restored-coordinator.md) | Two old copies and etcd are in a state that they really had, and a failover was promised in it |
 | Every copy loses a page after reading it back | Repair from memory, peers, moved copies, the ring, segments and the archive | No bytes are left. With every node sound, the log must go some time, or a disk of any size fills. Each further read-back only moves the moment after which the disks may lose it. The loss is seen, and an archive keeps the page |
-| `log` is truncated, and the nodes crash | [A second name, a look at each commit, and a checkpoint from memory](bugs/harmed-logs-ended-with-a-crash.md) | The crash may follow at once, before any look. No design outlasts the truncation of all its files. But **that is no proof for `log` alone**: a second log file keeps the mail. [That was tried](a-second-log-file.md), and broke other promises |
+| `log` is truncated, and the nodes crash | [A second name, a look at each commit, and a checkpoint from memory](bugs/harmed-logs-ended-with-a-crash.md) | The crash may follow at once, before any look. No design outlasts the truncation of all its files. But **that is no proof for `log` alone**: a second log file keeps the mail. [Each log now has one](a-second-log-file.md) |
 | A clone at the same addresses, with the same etcd | Instances, folder ids and admission: [who-is-speaking.md](who-is-speaking.md) | It has every secret and every byte of the original, which is silent. That is a reboot, after which the cluster must serve. Each such start skips UIDs further than the last that etcd knows of |
 | Bytes are spoiled before their checksum | Pages and records have checksums from their making, and links have MACs | LMTP and IMAP carry no checksum. The run equals one in which the client sent those bytes |
 | Bytes are forged with the `storage_secret` | The tag shuts out all who lack it | The forger can write just what a node would have |

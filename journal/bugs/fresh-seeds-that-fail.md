@@ -15,3 +15,15 @@ Any change of timing alters a seed's course, so each fix below was tried on a bu
 | `forced` 1082257506 | The checker of histories ran out of steps | It no longer failed on that build either. The history of c53f2f17 has no verdict |
 
 **Cost.** A few small messages while a copy has no active. A run that hangs now has its history judged too.
+
+## From seed 2027010900, on 0c477f6b
+
+Over 14,000 each of `cluster` and `forced` ran, and over 10,000 of `moving`. Six failed.
+
+| Seeds | Failure | Cause, and fix |
+|---|---|---|
+| `moving` 2027015850, 2027017478 | A move never ended | The record still named a node without a copy, so it was kept empty when it joined. Fixed, with a scenario |
+| `moving` 2027016336 | It never became quiet | [Fixed](late-repair-waited-twice-for-its-read-back.md) |
+| `moving` 2027018145 | No active | The documented wait beside two empty copies. The simulated operator now forces |
+| `cluster` 2027023127 | A copy with a full and lying disk was seeded, and dropped a record whose page another new copy had not read back | Unknown. The third copy had that log |
+| `cluster` 2027024849 | It never became quiet | Unknown |
