@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import permutations
 
 import test_sieve
 from harness.cluster import PASSWORD, address
@@ -103,6 +104,27 @@ class Deliveries(test_sieve.SieveCase):
         for number, recipients in enumerate(([ALIAS, USER], [USER, ALIAS])):
             self.assertEqual(self.replies(recipients, letter(number, 2_000_000)), [250, 250])
         self.assertEqual(self.stored(), [(folder, number, "") for folder in ("INBOX", "Work") for number in "01"])
+
+    def test_one_address_gets_its_folder_and_flags_whatever_the_others_lack(self):
+        third = "third@example.test"
+        self.begin(
+            f'{FOR_ALIAS} {{ fileinto "Work"; fileinto "Missing"; keep; }}'
+            f'elsif envelope "to" "{third}" {{ fileinto "Missing"; }}'
+            'else { addflag "own"; fileinto "Work"; keep; }'
+        )
+        self.order("alias add", third, USER)
+        self.node.imap(USER).ok("CREATE Work")
+        for number, recipients in enumerate(permutations([ALIAS, third, USER])):
+            self.assertEqual(self.replies(recipients, letter(number, 2_000_000)), [250] * 3)
+        self.assertEqual(self.stored(), [(folder, it, "own") for folder in ("INBOX", "Work") for it in "012345"])
+
+    def test_mail_that_bounces_for_its_size_is_neither_redirected_nor_answered(self):
+        self.begin('redirect :copy "far@away.test"; vacation "Away.";')
+        self.order("user quota", USER, "100KB")
+        for size in (200_000, 3_000_000):
+            self.assertEqual((self.replies([USER], letter(1, size)), self.relay.taken), ([552], []))
+        self.assertEqual(self.replies([USER], letter(2)), [250])
+        wait_until(lambda: len(self.relay.taken) == 2, "the redirect and the response")
 
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")

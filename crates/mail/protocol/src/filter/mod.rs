@@ -212,7 +212,7 @@ impl Filtering {
                     filtering: &self,
                     content,
                 };
-                let unsent = sender.send(&outcome).await?;
+                let unsent = sender.send(&outcome, !filings.is_empty()).await?;
                 redirects.extend(unsent.for_now);
                 remarks.redirected_to.append(&mut outcome.redirects);
                 if unsent.is_any_refused {

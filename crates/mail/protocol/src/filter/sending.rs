@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use candor_mail::{Address, Redirect, Refusal, SendingId, SendingStep};
+use candor_mail::{Address, Answer, Operation, Query, Redirect, Refusal, SendingId, SendingStep};
 use candor_sieve::{Outcome, Response};
 use tokio::time::timeout;
 
@@ -54,11 +54,15 @@ pub(super) fn id_of(parts: [&[u8]; 3]) -> SendingId {
 }
 
 impl<S: MailService> Sender<'_, S> {
-    pub async fn send(&self, outcome: &Outcome) -> Result<Unsent, Refusal> {
+    /// `is_filed` says whether an earlier script has filed the message.
+    pub async fn send(&self, outcome: &Outcome, is_filed: bool) -> Result<Unsent, Refusal> {
         let (filtering, kept) = (self.filtering, &self.content.kept[..]);
         let mut unsent = Unsent::default();
         if outcome.redirects.is_empty() && outcome.response.is_none() {
             return Ok(unsent);
+        }
+        if is_filed || outcome.keep.is_some() || !outcome.filings.is_empty() {
+            self.require_room().await?;
         }
         let (account, now) = (&filtering.account, self.service.unix_seconds().await);
         if now.is_none() {
@@ -103,6 +107,23 @@ impl<S: MailService> Sender<'_, S> {
             self.respond(response, now).await?;
         }
         Ok(unsent)
+    }
+
+    /// Nothing is sent for a message that is about to bounce. Its sender may have declared no size.
+    async fn require_room(&self) -> Result<(), Refusal> {
+        let Filtering { account, trace, .. } = self.filtering;
+        let bytes = self.content.bytes + trace.len() as u64;
+        // Unlike `Quota`, this waits for no long change.
+        let query = Operation::Query(Query::Recipient);
+        let (Answer::Recipient { quota, .. } | Answer::NamedRecipient { quota, .. }) =
+            self.service.ask(account, query).await?
+        else {
+            return Err(Refusal::Unavailable);
+        };
+        match quota.is_some_and(|it| it.used_bytes.saturating_add(bytes) > it.limit_bytes) {
+            true => Err(Refusal::OverQuota),
+            false => Ok(()),
+        }
     }
 
     /// The message does not wait for a response that the relay does not take, or is slow to.

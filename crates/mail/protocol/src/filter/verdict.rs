@@ -22,25 +22,35 @@ pub(crate) struct Remarks {
     pub has_failed: bool,
     /// The account's reason for rejecting a message of which the site keeps a copy.
     pub rejection: Option<String>,
-    /// Those of its folders that another address of the account asks for too.
-    pub shared_folders: Vec<String>,
     /// No part of the event: these are made once the message is saved.
     pub later_changes: Vec<Change>,
 }
 
 impl Verdict {
-    /// Whether the copy that this folder gets will go at the next expunge.
-    pub fn deletes(&self, folder: &str) -> bool {
-        matches!(self, Self::File(filings, ..)
-            if filings.iter().any(|it| it.folder == folder && it.flags.has(Flags::DELETED)))
+    pub fn filings(&self) -> &[Filing] {
+        match self {
+            Self::File(filings, ..) => filings,
+            _ => &[],
+        }
+    }
+
+    pub fn redirects(&self) -> &[Redirect] {
+        match self {
+            Self::File(_, redirects, _) => redirects,
+            _ => &[],
+        }
+    }
+
+    /// The folders whose copies will not go at the next expunge.
+    pub fn lasting_folders(&self) -> impl Iterator<Item = &str> {
+        let lasting = (self.filings().iter()).filter(|it| !it.flags.has(Flags::DELETED));
+        lasting.map(|it| it.folder.as_str())
     }
 
     /// The memory that its filings take.
     pub fn bytes(&self) -> usize {
-        let Self::File(filings, ..) = self else {
-            return 0;
-        };
-        let strings = (filings.iter()).flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
+        let filings = self.filings().iter();
+        let strings = filings.flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
         strings.map(|it| STRING_BYTES + it.len()).sum()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{Filing, Flags, MAX_FILINGS, Operation, Refusal, Request};
+use candor_mail::{MAX_FILINGS, Operation, Refusal, Request};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::Instant;
 
@@ -62,7 +62,6 @@ pub(super) async fn file<S: MailService>(
     let (mut verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
     let twins = twins(recipients);
-    let shared = share_copies(&twins, &mut verdicts);
     let carried = hand_redirects_to_filers(&twins, &mut verdicts);
     let (message_id, mut results) = intake.file(&verdicts, &twins).await;
     for (result, recipient) in results.iter_mut().zip(recipients) {
@@ -74,11 +73,6 @@ pub(super) async fn file<S: MailService>(
     for (place, filer) in carried {
         if results[filer].is_err() {
             results[place] = Err(Refusal::Unavailable);
-        }
-    }
-    for &(place, twin) in &shared {
-        if results[twin].is_err() {
-            results[place] = results[twin].clone();
         }
     }
     make_later_changes(service, recipients, &verdicts, |place| {
@@ -98,16 +92,7 @@ pub(super) async fn file<S: MailService>(
         }
         (_, Ok(places)) => Fate::Accepted(places, None),
     });
-    let mut fates = Vec::from_iter(fates);
-    for (place, twin) in shared {
-        if let Ok([Fate::Accepted(own, _), Fate::Accepted(others, _)]) =
-            fates.get_disjoint_mut([place, twin])
-            && own.is_empty()
-        {
-            own.clone_from(others);
-        }
-    }
-    (message_id, fates)
+    (message_id, fates.collect())
 }
 
 /// For each recipient, the place of the first that is its twin, or else its own.
@@ -124,58 +109,23 @@ fn twins(recipients: &[Recipient]) -> Vec<usize> {
     recipients.iter().enumerate().map(first_of).collect()
 }
 
-/// A folder gets one copy for all the addresses of its account, with the flags of all. So this takes out each
-/// filing that an earlier twin makes too, and gives the places of both: the later is saved only if the earlier is.
-fn share_copies(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
-    let (mut shared, mut filers) = (Vec::new(), HashMap::new());
-    for (place, twins) in twins.iter().enumerate() {
-        let (earlier, [Verdict::File(filings, ..), ..]) = verdicts.split_at_mut(place) else {
-            continue;
-        };
-        for filing in std::mem::take(filings) {
-            let key = (
-                twins,
-                filing.folder.clone(),
-                filing.flags.has(Flags::DELETED),
-            );
-            let &mut (filer, at) = filers.entry(key).or_insert((place, filings.len()));
-            let Some(Verdict::File(theirs, _, remarks)) = earlier.get_mut(filer) else {
-                filings.push(filing);
-                continue;
-            };
-            if !remarks.shared_folders.contains(&filing.folder) {
-                remarks.shared_folders.push(filing.folder);
-            }
-            let Filing { flags, creates, .. } = &mut theirs[at];
-            *creates = creates.or(filing.creates);
-            flags.system |= filing.flags.system;
-            let known = HashSet::<_>::from_iter(flags.keywords.clone());
-            (flags.keywords).extend(
-                filing
-                    .flags
-                    .keywords
-                    .into_iter()
-                    .filter(|it| !known.contains(it)),
-            );
-            shared.push((place, filer));
-        }
-    }
-    shared
-}
-
 /// A redirect that is given up brings its message to INBOX, unless it was queued with a filing. So
-/// those of a twin that keeps nothing go with another's filing. This gives the places of both.
+/// those of a twin that keeps nothing, or shares an earlier one's copy, go with that other's filing.
+/// This gives the places of both.
 fn hand_redirects_to_filers(twins: &[usize], verdicts: &mut [Verdict]) -> Vec<(usize, usize)> {
-    let keeps = |filings: &[Filing]| filings.iter().any(|it| !it.flags.has(Flags::DELETED));
     let mut carried = Vec::new();
     for place in 0..verdicts.len() {
+        if verdicts[place].redirects().is_empty() {
+            continue;
+        }
+        let kept = HashSet::<_>::from_iter(verdicts[place].lasting_folders());
         let is_filer = |&other: &usize| {
             twins[other] == twins[place]
-                && matches!(&verdicts[other], Verdict::File(filings, redirects, _)
-                    if keeps(filings) && redirects.len() + MAX_REDIRECTS_OF_RECIPIENT <= MAX_FILINGS)
+                && verdicts[other].redirects().len() + MAX_REDIRECTS_OF_RECIPIENT <= MAX_FILINGS
+                && (verdicts[other].lasting_folders())
+                    .any(|it| kept.is_empty() || (other < place && kept.contains(it)))
         };
-        if matches!(&verdicts[place], Verdict::File(filings, redirects, _) if !keeps(filings) && !redirects.is_empty())
-            && let Some(filer) = (0..verdicts.len()).find(is_filer)
+        if let Some(filer) = (0..verdicts.len()).find(is_filer)
             && let Ok([Verdict::File(_, own, _), Verdict::File(_, theirs, _)]) =
                 verdicts.get_disjoint_mut([place, filer])
         {

@@ -6,6 +6,14 @@ use candor_protocol::imap::{CompressionLimit, Settings};
 use crate::support::{Client, World, change};
 
 #[tokio::test(start_paused = true)]
+async fn a_preview_is_made_once_however_often_it_is_asked_for() {
+    let (_world, mut client) = World::with_messages(1).await;
+    let items = ["PREVIEW"; 100].join(" ");
+    let text = client.run(&format!("FETCH 1 ({items})")).await;
+    assert_eq!(text.matches("PREVIEW").count(), 1, "{text}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_preview_is_the_first_visible_text_and_marks_nothing() {
     let (_world, mut client) = World::with_messages(0).await;
     let html = "text/html\r\n\r\n<title>t</title><STYLE type=x>p>b{}</style><!-- <p>c -->\

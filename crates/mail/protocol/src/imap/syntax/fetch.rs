@@ -140,6 +140,10 @@ impl Fetch {
             b"PREVIEW" => {
                 // It allows NIL for a preview that is not at hand, but each is made at once.
                 cursor.eat_text(" (LAZY)");
+                // Each would hold its own copy of a part's description.
+                if self.excerpts.iter().any(|it| it.label == Label::Preview) {
+                    return Ok(());
+                }
                 Excerpt {
                     label: Label::Preview,
                     ..fixed("", SectionText::Whole, false)

@@ -1,6 +1,9 @@
 //! Saves a message as the scripts have decided.
+//!
+//! Twins are addresses of one account, and each folder gets one copy for all of them. So they take
+//! turns, and each leaves out the copies that an earlier one has made.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use candor_events::Place;
@@ -12,9 +15,40 @@ use super::{Block, Deliveries, Delivery, calls_at_once};
 use crate::MailService;
 use crate::filter::Verdict;
 
+/// A folder, and whether its copy has `\Deleted`. Such a copy cannot stand for one that is to stay.
+type CopyKey = (String, bool);
+
+fn key_of(filing: &Filing) -> CopyKey {
+    (filing.folder.clone(), filing.flags.has(Flags::DELETED))
+}
+
+/// What one address needs to know of its twins.
+#[derive(Default)]
+struct Twins<'a> {
+    /// The copies that the earlier ones have made, or have finally failed to make.
+    copies: HashMap<CopyKey, Result<Place, Refusal>>,
+    later: &'a [&'a Verdict],
+}
+
+impl Twins<'_> {
+    /// Gives the copies that are about to be made the flags that the later twins want for them.
+    fn add_later_wishes(&self, filings: &mut [Filing]) {
+        let places = HashMap::<_, _>::from_iter(filings.iter().map(key_of).zip(0..));
+        for wish in self.later.iter().flat_map(|it| it.filings()) {
+            let Some(&at) = places.get(&key_of(wish)) else {
+                continue;
+            };
+            let Filing { flags, creates, .. } = &mut filings[at];
+            *creates = creates.or(wish.creates);
+            flags.system |= wish.flags.system;
+            let known = HashSet::<_>::from_iter(flags.keywords.clone());
+            let further = wish.flags.keywords.iter().filter(|it| !known.contains(*it));
+            flags.keywords.extend(further.cloned());
+        }
+    }
+}
+
 impl<S: MailService> Deliveries<S> {
-    /// A message that can't be filed as a script wants is kept in its target's own folder, unless a twin's
-    /// copy is there. Such a refusal has a receipt, so no copy of that call can save the message too.
     pub async fn file(
         mut self,
         last_piece: Bytes,
@@ -24,151 +58,126 @@ impl<S: MailService> Deliveries<S> {
         twins: &[usize],
     ) -> Vec<Result<Vec<Place>, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
+        let mut sets = BTreeMap::<_, Vec<_>>::new();
+        for (place, delivery) in self.list.iter_mut().enumerate() {
+            sets.entry(twins[place])
+                .or_default()
+                .push((place, delivery));
+        }
         let mut calls = Vec::new();
-        for (delivery, verdict) in self.list.iter_mut().zip(verdicts) {
-            let last_piece = last_piece.clone();
+        for set in sets.into_values() {
+            let last_piece = &last_piece;
             calls.push(async move {
-                let (filings, redirects) = match (verdict, delivery.outcome.take()) {
-                    (Verdict::Defer(refusal), _) => return Some(Err(refusal.clone())),
-                    (Verdict::Reject(_), _) => return Some(Ok(Vec::new())),
-                    (Verdict::File(filings, redirects, _), _)
-                        if filings.is_empty() && redirects.is_empty() =>
-                    {
-                        return Some(Ok(Vec::new()));
-                    }
-                    // It is only to be redirected, and the outbox cannot hold it. So the mail server must.
-                    (Verdict::File(filings, ..), Some(Err(Refusal::OverQuota)))
-                        if filings.is_empty() =>
-                    {
-                        return Some(Err(Refusal::Unavailable));
-                    }
-                    (_, Some(outcome)) => return Some(outcome.map(|_| Vec::new())),
-                    (Verdict::File(filings, redirects, _), None) => {
-                        (filings.clone(), redirects.clone())
-                    }
-                    (Verdict::Keep, None) => (vec![delivery.own_folder()], Vec::new()),
-                };
-                let message = delivery.message(uploaded, last_piece, blocks, structure);
-                let is_rejected = redirects.is_empty()
-                    && matches!(verdict, Verdict::File(.., remarks)
-                        if remarks.rejection.is_some() && remarks.shared_folders.is_empty());
-                match delivery.file(service, filings, redirects, message).await {
-                    // Its sender is told, so it need not be kept.
-                    Err(refusal) if !refusal.is_temporary() && is_rejected => Some(Ok(Vec::new())),
-                    Err(refusal)
-                        if !refusal.is_temporary() && !matches!(verdict, Verdict::Keep) =>
-                    {
-                        let account = &delivery.target.account;
-                        tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
-                        None
-                    }
-                    result => Some(result),
+                let verdicts = Vec::from_iter(set.iter().map(|it| &verdicts[it.0]));
+                let (mut twins, mut results) = (Twins::default(), Vec::new());
+                for (turn, (place, delivery)) in set.into_iter().enumerate() {
+                    twins.later = &verdicts[turn + 1..];
+                    let message = delivery.message(uploaded, last_piece.clone(), blocks, structure);
+                    let result = delivery.carry_out(service, verdicts[turn], &mut twins, &message);
+                    results.push((place, result.await));
                 }
+                results
             });
         }
         let at_once = calls_at_once(last_piece.len());
-        let mut results: Vec<_> = stream::iter(calls).buffered(at_once).collect().await;
-        // In each round, one of each set of twins is kept. The others then see what has become of it.
-        while results.iter().any(Option::is_none) {
-            let (mut calls, mut keeping) = (Vec::new(), HashSet::new());
-            for (place, delivery) in self.list.iter_mut().enumerate() {
-                if let (None, Verdict::File(filings, redirects, remarks)) =
-                    (&results[place], &verdicts[place])
-                    && keeping.insert(twins[place])
-                {
-                    let of_twins = (0..twins.len()).filter(|&it| {
-                        twins[it] == twins[place] && !verdicts[it].deletes(&delivery.target.folder)
-                    });
-                    let mut places = of_twins.flat_map(|it| &results[it]).flatten().flatten();
-                    let copy = places
-                        .find(|it| it.folder == delivery.target.folder)
-                        .cloned();
-                    let mut shared = filings.clone();
-                    shared.retain(|it| remarks.shared_folders.contains(&it.folder));
-                    let last_piece = last_piece.clone();
-                    calls.push(async move {
-                        let message = delivery.message(uploaded, last_piece, blocks, structure);
-                        (
-                            place,
-                            delivery
-                                .keep(service, copy, shared, redirects.clone(), message)
-                                .await,
-                        )
-                    });
-                }
-            }
-            let kept: Vec<_> = stream::iter(calls).buffered(at_once).collect().await;
-            for (place, result) in kept {
-                results[place] = Some(result);
-            }
-        }
-        results.into_iter().flatten().collect()
+        let mut results = stream::iter(calls).buffered(at_once).concat().await;
+        results.sort_unstable_by_key(|(place, _)| *place);
+        results.into_iter().map(|(_, result)| result).collect()
     }
 }
 
 impl Delivery {
-    fn own_folder(&self) -> Filing {
-        Filing {
+    /// A message that can't be filed as a script wants is kept in its target's own folder. Such a
+    /// refusal has a receipt, so no copy of that call can save the message too.
+    async fn carry_out(
+        &mut self,
+        service: &impl MailService,
+        verdict: &Verdict,
+        twins: &mut Twins<'_>,
+        message: &NewMessage,
+    ) -> Result<Vec<Place>, Refusal> {
+        let own_folder = [Filing {
             folder: self.target.folder.clone(),
             flags: Flags::default(),
             creates: None,
-        }
-    }
-
-    /// The `shared` filings are made too, if they can be, since a twin relies on them.
-    async fn keep(
-        &mut self,
-        service: &impl MailService,
-        copy_of_twin: Option<Place>,
-        mut shared: Vec<Filing>,
-        redirects: Vec<Redirect>,
-        message: NewMessage,
-    ) -> Result<Vec<Place>, Refusal> {
-        shared.retain(|it| it.folder != self.target.folder);
-        if !shared.is_empty() {
-            shared.extend(copy_of_twin.is_none().then(|| self.own_folder()));
-            match self
-                .file(service, shared, redirects.clone(), message.clone())
-                .await
-            {
-                Err(refusal) if !refusal.is_temporary() => {}
-                filed => return Ok(filed?.into_iter().chain(copy_of_twin).collect()),
+        }];
+        let (filings, redirects, remarks) = match verdict {
+            Verdict::Defer(refusal) => return Err(refusal.clone()),
+            Verdict::Reject(_) => return Ok(Vec::new()),
+            Verdict::Keep => return self.file(service, &own_folder, &[], twins, message).await,
+            Verdict::File(filings, redirects, remarks) => (filings, redirects, remarks),
+        };
+        let mut result = self.file(service, filings, redirects, twins, message).await;
+        if let Err(refusal) = &result
+            && !refusal.is_temporary()
+        {
+            // Its sender is told, so it need not be kept.
+            if remarks.rejection.is_some() && redirects.is_empty() {
+                return Ok(Vec::new());
+            }
+            let account = &self.target.account;
+            tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
+            result = (self.file(service, &own_folder, redirects, twins, message)).await;
+            // The flags of its twins must not cost it the message.
+            if result.as_ref().is_err_and(|it| !it.is_temporary()) && !twins.later.is_empty() {
+                twins.later = &[];
+                result = (self.file(service, &own_folder, redirects, twins, message)).await;
             }
         }
-        let Some(copy) = copy_of_twin else {
-            return self
-                .file(service, vec![self.own_folder()], redirects, message)
-                .await;
-        };
-        if !redirects.is_empty() {
-            self.file(service, Vec::new(), redirects, message).await?;
+        // The message comes again, or bounces. A twin that shares a copy with it must fare alike.
+        if let Err(refusal) = &result {
+            for filing in filings {
+                (twins.copies.entry(key_of(filing))).or_insert_with(|| Err(refusal.clone()));
+            }
         }
-        Ok(vec![copy])
+        result
     }
 
+    /// Makes those of the `wanted` copies that no twin has made, and gives the places of all.
     async fn file(
         &mut self,
         service: &impl MailService,
-        filings: Vec<Filing>,
-        redirects: Vec<Redirect>,
-        message: NewMessage,
+        wanted: &[Filing],
+        redirects: &[Redirect],
+        twins: &mut Twins<'_>,
+        message: &NewMessage,
     ) -> Result<Vec<Place>, Refusal> {
-        let folders = Vec::from_iter(filings.iter().map(|it| it.folder.clone()));
-        let change = Change::File {
-            filings,
-            redirects,
-            message,
-        };
-        let reply = service.call(self.request(change, None)).await?;
-        self.upload = None;
-        let uid_at = |at: usize| match &reply.answer {
-            Answer::Filed(uids) => uids.get(at).map(|it| it.0),
-            _ => None,
-        };
-        let place = |(at, folder)| Place {
-            folder,
-            uid: uid_at(at),
-        };
-        Ok(folders.into_iter().enumerate().map(place).collect())
+        let mut filings = Vec::new();
+        for filing in wanted {
+            match twins.copies.get(&key_of(filing)) {
+                Some(Ok(_)) => {}
+                Some(Err(refusal)) => return Err(refusal.clone()),
+                None => filings.push(filing.clone()),
+            }
+        }
+        if !(filings.is_empty() && redirects.is_empty()) {
+            match &self.outcome {
+                // It is only to be redirected, and the outbox cannot hold it. So the mail server must.
+                Some(Err(Refusal::OverQuota)) if filings.is_empty() => {
+                    return Err(Refusal::Unavailable);
+                }
+                Some(Err(refusal)) => return Err(refusal.clone()),
+                _ => {}
+            }
+            twins.add_later_wishes(&mut filings);
+            let keys = Vec::from_iter(filings.iter().map(key_of));
+            let change = Change::File {
+                filings,
+                redirects: redirects.to_vec(),
+                message: message.clone(),
+            };
+            let reply = service.call(self.request(change, None)).await?;
+            self.upload = None;
+            for (at, key) in keys.into_iter().enumerate() {
+                let uid = match &reply.answer {
+                    Answer::Filed(uids) => uids.get(at).map(|it| it.0),
+                    _ => None,
+                };
+                let folder = key.0.clone();
+                twins.copies.insert(key, Ok(Place { folder, uid }));
+            }
+        }
+        let place = |it| twins.copies[&key_of(it)].clone();
+        wanted.iter().map(place).collect()
     }
 }
