@@ -25,11 +25,11 @@ class RestoreCase(ArchiveCase):
         self.saved = self.all_mail()
         self.homes = [self.cluster.database_of(user) for user in self.users()]
         self.flush()
+        self.cluster.destroy()
         self.bucket = MeteredBucket(self.archive.path)
         self.addCleanup(self.bucket.shutdown)
         self.fleet = RestoringFleet(self.folder / "new", self.bucket, self.nodes, "--archive-key", self.key)
         self.addCleanup(self.fleet.destroy)
-        self.cluster.stop()
         self.fleet.etcd.start()
 
     def start_nodes(self, nodes):
@@ -40,6 +40,13 @@ class RestoreCase(ArchiveCase):
             return {id for id, it in self.fleet.databases().items() if it["state"] == "online"}
 
         wait_until(lambda: online() == wanted, lambda: f"only {wanted} online:\n{self.fleet.summary()}")
+
+    def mailbox(self, user, cluster=None):
+        """Logins wait for the operator if the source was lost long enough before the plan was made."""
+        if cluster is not None and cluster is not self.cluster:
+            home = self.homes[self.users().index(user)]
+            cluster.living().admin("POST", f"/v1/databases/{home}/confirm-accounts")
+        return super().mailbox(user, cluster)
 
     def reads_of(self, databases):
         reads = dict(self.bucket.reads).items()

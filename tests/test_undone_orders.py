@@ -117,7 +117,8 @@ class Forced(AccountSteps, SetAsideCase):
     def test_an_order_does_not_wait_for_etcd_and_is_noted_when_that_returns(self) -> None:
         def suspend_without_etcd() -> None:
             self.etcd.kill()
-            self.order("user suspend", SUSPENDED)
+            self.assertIn("the order is in force", self.refusal("user suspend", SUSPENDED))
+            self.assertEqual(self.login_result(SUSPENDED), "CONTACTADMIN")
             self.etcd.start()
             wait_until(lambda: SUSPENDED in str(self.etcd.contents()), "the note")
 
@@ -128,7 +129,7 @@ class Forced(AccountSteps, SetAsideCase):
         def suspend_and_forget_the_note() -> None:
             node = self.cluster.nodes[0]
             self.etcd.kill()
-            node.admin("POST", f"/v1/users/{SUSPENDED}/suspend")
+            self.assertEqual(node.http("POST", f"/v1/users/{SUSPENDED}/suspend", f"Bearer {node.token}")[0], 503)
             node.kill()
             self.etcd.start()
             node.start()

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import unittest
 
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
@@ -26,6 +25,10 @@ class Forced(AccountSteps, SetAsideCase):
     def suspend(self) -> None:
         self.order("user suspend", LOCKED_OUT)
 
+    def suspend_without_etcd(self) -> None:
+        self.assertIn("the order is in force, but etcd is away", self.refusal("user suspend", LOCKED_OUT))
+        self.assertEqual(self.login_result(LOCKED_OUT), "CONTACTADMIN")
+
     def assert_all_wait_for_the_operator(self) -> None:
         self.assertEqual([self.login_result(it) for it in (LOCKED_OUT, BYSTANDER)], ["UNAVAILABLE"] * 2)
         self.assertEqual(self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
@@ -40,7 +43,7 @@ class Forced(AccountSteps, SetAsideCase):
     def test_logins_wait_if_the_note_was_lost_before_etcd_returned(self) -> None:
         def suspend_in_an_outage() -> None:
             self.etcd.kill()
-            self.suspend()
+            self.suspend_without_etcd()
             for node in self.cluster.nodes:
                 node.kill()
                 (node.data / "unnoted-orders").unlink(missing_ok=True)
@@ -76,9 +79,7 @@ class Forced(AccountSteps, SetAsideCase):
         self.cluster.wait_healthy()
         self.assert_all_wait_for_the_operator()
 
-    # Known issue: a hang raises no raft term, and the note is only on the disks that the forcing does without.
-    @unittest.expectedFailure
-    def test_an_order_that_was_given_while_etcd_hung_outlasts_a_forcing(self) -> None:
+    def test_an_order_in_a_hang_of_etcd_is_confirmed_only_once_it_outlasts_a_forcing(self) -> None:
         self.cluster.wait_healthy()
         wait_until(lambda: "raft_term" in str(self.etcd.contents()), "the notes to count as complete")
 
@@ -86,12 +87,14 @@ class Forced(AccountSteps, SetAsideCase):
             status = self.cluster.living().status
             self.etcd.pause()
             wait_until(lambda: not status()["coordinator_reachable"], "the hang to be noticed")
-            self.suspend()
+            self.suspend_without_etcd()
             for node in self.cluster.nodes:
                 node.kill()
                 (node.data / "unnoted-orders").unlink(missing_ok=True)
             self.etcd.resume()
             in_parallel(lambda node: node.start(), self.cluster.nodes)
+            self.cluster.wait_healthy()
+            self.suspend()
 
         self.lose_and_force(suspend_during_a_hang)
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
@@ -179,14 +182,19 @@ class Restored(AccountSteps, ArchiveCase):
         self.start(databases=1, users=2)
         self.flush()
         self.archive.cut_off()
-        self.order("user suspend", LOCKED_OUT)
+        self.refusal("user suspend", LOCKED_OUT)
         in_parallel(lambda node: node.kill(), self.cluster.nodes)
         self.archive.reconnect()
 
-    # The archive cannot be told from one that lacks nothing, and `candor dev` must serve that.
-    @unittest.expectedFailure
-    def test_a_restored_folder_has_an_order_that_its_archive_never_got(self) -> None:
-        self.lose_the_cluster_after_an_order_in_an_outage()
+    def test_an_order_in_an_outage_of_the_archive_is_confirmed_only_once_it_outlasts_a_restore(self) -> None:
+        self.start(databases=1, users=2)
+        self.flush()
+        self.archive.cut_off()
+        self.assertIn("the order is in force, but the archive lacks it", self.refusal("user suspend", LOCKED_OUT))
+        self.assertEqual(self.login_result(LOCKED_OUT), "CONTACTADMIN")
+        self.archive.reconnect()
+        wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "its confirmation")
+        in_parallel(lambda node: node.kill(), self.cluster.nodes)
         self.cluster = self.restore("new")
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 

@@ -76,15 +76,6 @@ impl Source {
         )
         .await
     }
-
-    /// The history that served last, without a word about the others.
-    pub async fn open_latest(&self, url: &str) -> anyhow::Result<History> {
-        let (bucket, key) = (
-            Bucket::open_with_backoff(url)?,
-            read_archive_key(self.archive_key.as_deref())?,
-        );
-        Ok(History::choose(bucket, key, self.history.as_deref(), UnixMs::LATEST).await?)
-    }
 }
 
 /// Names the histories that it passes over.

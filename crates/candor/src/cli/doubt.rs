@@ -31,13 +31,23 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
             let state = if undone.is_hold { "held" } else { "suspended" };
             let (account, order) = (&undone.account, &undone.order);
             say(format_args!(
-                "{account} is now {state}, since a forcing undid its {order}"
+                "{account} is now {state}, since a forcing or restore undid its {order}"
             ));
             if undone.lacks_account {
                 say(format_args!(
                     "{account} was missing, so it was added. No password fits it until `candor user passwd`"
                 ));
             }
+        }
+        for (_, account) in doubt.uncertain.iter().filter(|it| it.0.0 == id) {
+            say(format_args!(
+                "{account} is open, but may lack a later password, revocation or deletion"
+            ));
+        }
+        if doubt.closed_to_logins.iter().any(|it| it.0 == id) {
+            say(format_args!(
+                "database {id} takes logins again. It may lack further orders: repeat any that you know of"
+            ));
         }
         say(format_args!(
             "database {id} refuses mail for unknown addresses again"

@@ -26,7 +26,6 @@ mod members;
 pub mod migrate;
 mod moves;
 mod node;
-mod other_logs;
 mod put_back;
 mod quarantine;
 pub mod restore;

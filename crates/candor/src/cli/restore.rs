@@ -4,13 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use candor_admin_api::later_orders::find_undone;
 use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_cluster::{Safeguard, Safeguards};
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
-use candor_host::{NotesByDatabase, NotesFile, await_next_lift_step};
+use candor_host::{
+    NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, await_next_lift_step,
+};
 use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
 use candor_process::say;
@@ -20,9 +23,7 @@ use candor_store::Config;
 use super::archive::{Source, archived_identity};
 use super::client::Client;
 use super::init::{Host, parse_host};
-use super::other_logs;
-use super::restored_level::RestoredPages;
-use super::restored_orders::{find_undone, has_every_order, rank};
+use super::restored_orders::{ALL_LOGINS_WAIT, has_every_order};
 use super::words::count;
 use crate::dev::Identity;
 
@@ -104,11 +105,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 }
 
 async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
-    // `candor dev` must serve the mail of a lost cluster at once, and does so only on this machine.
+    // An archive has each order that was confirmed. That is enough for `candor dev`, which serves only this machine.
     let may_lack_orders = !options.hosts.is_empty() && !has_every_order(history).await?;
-    // A cluster that was restored from this one may have served since.
-    let latest = options.source.open_latest(&options.from).await;
-    let (latest, mut undone) = (latest.as_ref().unwrap_or(history), NotesByDatabase::new());
+    let mut undone = NotesByDatabase::new();
     let old = history.description();
     let keys = Keys {
         storage_secret: old.storage_secret,
@@ -156,6 +155,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         };
         if !is_wanted(&database) || growth.empty.contains(&database) {
             history.leave_empty(config, &disks).await?;
+            undone.insert(database, Safeguards::unknown_holds());
             continue;
         }
         let (archived, at) = (archived_identity(history, database), options.at);
@@ -169,24 +169,32 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             Err(error) => bail!("{error}. Nothing was restored"),
         };
         tell(database, &restored);
-        level = super::restored_level::find(disks[0], config)?.max(level);
-        let mut others = other_logs::given_up(history, database, at).await?;
-        if options.at.is_some() || restored.cut_short_by.is_some() || !growth.empty.is_empty() {
-            others.extend(other_logs::later(history, latest, database, at).await?);
-        }
-        let mut orders = Safeguards::default();
-        for other in &others {
-            find_undone(RestoredPages::new(disks[0], config), other, &mut orders).await?;
-        }
-        rank(&mut orders.notes);
+        let its_level = super::restored_level::find(disks[0], config)?;
+        level = level.max(its_level);
+        let ends_early =
+            options.at.is_some() || restored.cut_short_by.is_some() || !growth.empty.is_empty();
+        let found = find_undone(RestoredCopy {
+            history,
+            at,
+            ends_early,
+            disk: disks[0],
+            config,
+        })
+        .await?;
+        (found.report.iter()).for_each(|line| say(format_args!("  {line}")));
+        let mut orders = found.orders;
+        orders.may_lack_holds = its_level < SAFEGUARDS_LEVEL;
         growth.members.has_had_holds |= orders
             .notes
             .iter()
             .any(|it| it.safeguard == Safeguard::LegalHold);
         if may_lack_orders {
-            orders.merge(&Safeguards::unknown());
+            orders.dropped = Safeguards::unknown().dropped;
         }
-        undone.extend((orders != Safeguards::default()).then_some((database, orders)));
+        undone.insert(database, orders);
+    }
+    if may_lack_orders {
+        say(ALL_LOGINS_WAIT);
     }
     for node in layout.nodes.iter().filter(|_| !growth.members.is_empty()) {
         DataFolder::save_members(&dir.join(format!("node{node}/data")), &growth.members)?;

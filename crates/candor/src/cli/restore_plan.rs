@@ -40,8 +40,7 @@ impl PlanOptions {
         };
         let at = self.at.unwrap_or(UnixMs::LATEST);
         let history = open_history(&url, key_file, self.history.as_deref(), at).await?;
-        let takes_all = self.at.is_none() && !self.accept_data_loss;
-        let has_every_order = takes_all && restored_orders::has_every_order(&history).await?;
+        let has_every_order = restored_orders::has_every_order(&history).await?;
         let old = history.description();
         cluster.keys.storage_secret = old.storage_secret;
         (cluster.databases, cluster.log_mib) = (old.databases, old.log_bytes >> 20);
@@ -70,6 +69,9 @@ pub fn save(plan: &RestorePlan, folder: &Path) -> anyhow::Result<()> {
     let file = folder.join(RestorePlan::FILE);
     files::replace_private(&file, &serde_json::to_string_pretty(plan)?)
         .with_context(|| format!("cannot write {}", file.display()))?;
+    if !plan.has_every_order {
+        say(restored_orders::ALL_LOGINS_WAIT);
+    }
     let what = match plan.added_databases.is_empty() {
         true => "it is",
         false => "it and those that it shares slots with are",

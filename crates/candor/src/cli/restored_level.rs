@@ -1,11 +1,11 @@
 //! The format level of a restored database, at which its cluster has to start.
 
 use anyhow::ensure;
-use candor_admin_api::later_orders::ask;
+use candor_admin_api::later_orders::{RestoredPages, ask};
 use candor_cluster::Build;
-use candor_disk::{Disk, FileKind};
-use candor_mail::{Address, Answer, Offline, Query, Unanswered};
-use candor_store::{Config, Epoch, PAGE_BYTES, PageId, VerifiedPage};
+use candor_disk::Disk;
+use candor_mail::{Address, Answer, Query};
+use candor_store::Config;
 
 /// If damage hides it, this build's is the safe one: no older build will then open the result.
 pub fn find(copy: &dyn Disk, config: Config) -> anyhow::Result<u64> {
@@ -22,43 +22,4 @@ pub fn find(copy: &dyn Disk, config: Config) -> anyhow::Result<u64> {
          {build}. Nothing was restored. Use the newer release, or --at a time before `candor upgrade finish`"
     );
     Ok(level)
-}
-
-/// The pages of a copy that a restore has just written.
-pub struct RestoredPages<'a> {
-    copy: &'a dyn Disk,
-    config: Config,
-    pages: Offline,
-}
-
-impl<'a> RestoredPages<'a> {
-    pub fn new(copy: &'a dyn Disk, config: Config) -> Self {
-        Self {
-            copy,
-            config,
-            pages: Offline::new(Epoch(0)),
-        }
-    }
-
-    /// `None` if damage hides the answer.
-    pub fn read<T>(&mut self, job: impl Fn(&mut Offline) -> Result<T, Unanswered>) -> Option<T> {
-        let Self {
-            copy,
-            config,
-            pages,
-        } = self;
-        let image = |page: PageId| {
-            let read = copy.read_new(config.file(FileKind::Pages), page.offset(), 1, PAGE_BYTES);
-            let (found, image) = VerifiedPage::recognise(&read.ok()?.0[0], config.identity)?;
-            (found == page).then_some(image)
-        };
-        loop {
-            match job(pages) {
-                Err(Unanswered::Needs(wanted)) => {
-                    pages.load(wanted.iter().map(|&it| (it, image(it))).collect())
-                }
-                outcome => return outcome.ok(),
-            }
-        }
-    }
 }

@@ -35,6 +35,7 @@ pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
 pub use offline::{LongChange, Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
+pub use retention::undone_holds::UndoneHolds;
 #[cfg(feature = "testing")]
 pub use schema::fuzzing::read_as_every_record;
 pub use schema::level::{LEVEL, LOWEST_WRITTEN_LEVEL};

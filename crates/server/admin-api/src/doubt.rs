@@ -39,6 +39,9 @@ pub struct AccountsInDoubt {
     /// Those that may lack further orders. All their logins wait.
     #[serde(default)]
     pub closed_to_logins: Vec<DatabaseId>,
+    /// The accounts of which a restore could not tell whether they lack an order. Confirming opens them.
+    #[serde(default)]
+    pub uncertain: Vec<(DatabaseId, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +85,7 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
     let look = async |id| {
         (
             id,
-            timeout(ANSWER_TIMEOUT, admin.host().undone_safeguards(id)).await,
+            timeout(ANSWER_TIMEOUT, admin.host().all_undone_safeguards(id)).await,
         )
     };
     for (id, undone) in join_all(found.databases.clone().into_iter().map(look)).await {
@@ -90,10 +93,13 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
             found.closed_to_logins.push(id);
             continue;
         };
-        let has_unknown = undone
+        let unknown = undone
             .notes
             .iter()
-            .any(|it| it.safeguard == Safeguard::Unknown);
+            .filter(|it| it.safeguard == Safeguard::Unknown);
+        let unknown = Vec::from_iter(unknown.map(|it| (id, it.account.clone())));
+        let has_unknown = !unknown.is_empty();
+        found.uncertain.extend(unknown);
         (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
         for note in undone.all_notes() {
             let lack = find_lack(&admin, id, &undone, note).await;
@@ -136,7 +142,7 @@ pub(super) async fn confirm(
     if !host.are_accounts_in_doubt(database).await? {
         return Ok(StatusCode::NO_CONTENT);
     }
-    let undone = host.undone_safeguards(database).await?;
+    let undone = host.all_undone_safeguards(database).await?;
     for note in undone.all_notes() {
         make_up_for(&admin, database, &undone, note).await?;
     }
@@ -157,8 +163,14 @@ impl Admin {
         if !host.has_gone_back(database) || !host.are_accounts_in_doubt(database).await? {
             return Ok(());
         }
-        let mut undone = host.undone_safeguards(database).await?;
-        undone.dropped.clear();
+        let Safeguards {
+            notes, inherited, ..
+        } = host.all_undone_safeguards(database).await?;
+        let mut undone = Safeguards {
+            notes,
+            inherited,
+            ..Safeguards::default()
+        };
         for notes in [&mut undone.notes, &mut undone.inherited] {
             notes
                 .retain(|it| it.account == address.as_str() && it.safeguard != Safeguard::Deletion);
@@ -191,9 +203,12 @@ async fn find_lack(
     undone: &Safeguards,
     note: &SafeguardNote,
 ) -> Result<Lack, ApiError> {
+    if note.safeguard == Safeguard::Unknown {
+        return Ok(Lack::Nothing);
+    }
     let address = note.account.parse()?;
     let meaning = admin.meaning(&address).await?;
-    if note.safeguard == Safeguard::Unknown || admin.host().database_of(&address) != database {
+    if admin.host().database_of(&address) != database {
         return Ok(Lack::Nothing);
     }
     // No password opens an alias.
@@ -285,6 +300,6 @@ async fn make_up_for(
         _ => Change::EditAccess(AccessEdit::Suspend),
     };
     admin.host().call(request_for(&account, change)).await?;
-    tracing::warn!(account = note.account, order = ?note.safeguard, "made up for an order that a forcing undid");
+    tracing::warn!(account = note.account, order = ?note.safeguard, "made up for an order that was undone");
     Ok(())
 }

@@ -37,9 +37,13 @@ pub enum ApiError {
     )]
     RevocationUnsaved,
     #[error(
-        "the order is in force, but etcd and a node of database {0} are away, so a forcing could undo it. Repeat it once either is back"
+        "the order is in force, but etcd is away, so a forcing of database {0} could undo it unseen. Repeat it once etcd is back"
     )]
     OrderUnnoted(DatabaseId),
+    #[error(
+        "the order is in force, but the archive lacks it, so a restore could undo it unseen. Repeat it once `candor archive flush` succeeds"
+    )]
+    OrderUnarchived,
     #[error(
         "the {order} of {alias} was undone, and that address is now an alias of {account}. Give \
          that account the order, or delete the alias. Then confirm again"
@@ -192,6 +196,7 @@ impl IntoResponse for ApiError {
             | Self::PreferenceUnrecorded(_)
             | Self::RevocationUnsaved
             | Self::OrderUnnoted(_)
+            | Self::OrderUnarchived
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });

@@ -1,8 +1,9 @@
-//! An order that locks somebody out or holds mail takes effect at once. Its answer waits until neither
+//! An order that locks somebody out or holds mail takes effect at once. It is confirmed only once neither
 //! a forcing nor a restore would undo it unseen: journal/safeguards.md.
 
 use std::time::Duration;
 
+use candor_archive::Ownership;
 use candor_disk::DatabaseId;
 use candor_host::{Host, SAFEGUARDS_LEVEL};
 use candor_login::Meaning;
@@ -14,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Admin, ApiError};
 
-/// An order is confirmed without the archive only once that is so far behind.
+/// An order waits no longer for an archive that is so far behind.
 pub const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
 
@@ -53,19 +54,28 @@ impl Admin {
         if !is_noted {
             return Err(ApiError::OrderUnnoted(database));
         }
-        if host.archive().is_some() {
+        let archive = host.archive().map(|it| it.0.ownership());
+        if archive.is_some_and(|it| it != Ownership::NoArchive) {
             let copies = host.copies(database).into_iter();
             let waits = Vec::from_iter(
                 copies.map(|it| Box::pin(await_archive(host, it, database, committed))),
             );
-            _ = timeout(ARCHIVE_WAIT, select_all(waits)).await;
+            let first_answer = timeout(ARCHIVE_WAIT, select_all(waits)).await;
+            if !first_answer.is_ok_and(|it| it.0) {
+                return Err(ApiError::OrderUnarchived);
+            }
         }
         Ok(())
     }
 }
 
-/// Ends once that node has archived the commit, or says that there is no use in waiting.
-async fn await_archive(host: &Host, node: NodeId, database: DatabaseId, commit: CommitPoint) {
+/// True once that node has archived the commit, and false if it says that there is no use in waiting.
+async fn await_archive(
+    host: &Host,
+    node: NodeId,
+    database: DatabaseId,
+    commit: CommitPoint,
+) -> bool {
     let through = Lsn {
         epoch: commit.epoch,
         position: commit.position,
@@ -85,7 +95,7 @@ async fn await_archive(host: &Host, node: NodeId, database: DatabaseId, commit: 
         }
     };
     tokio::select! {
-        () = archived => {}
-        () = far_behind => {}
+        () = archived => true,
+        () = far_behind => false,
     }
 }

@@ -1,15 +1,21 @@
 //! The orders that a restore leaves out, found by comparing its accounts with the archive's latest.
 
+mod comparing;
+mod other_logs;
+mod restored_pages;
+
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use candor_archive::{ArchiveError, History, UnixMs};
-use candor_cluster::{Safeguard, StorageSecret};
+use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
+use candor_cluster::{Layout, Safeguard, StorageSecret};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, Answer, Offline, Operation, Profile, Query, Refusal, Request};
 use candor_mail::{RetentionAnswer, RetentionQuery, Unanswered};
 use candor_store::Epoch;
 
 use crate::user_restore::archived::Archived;
+pub use comparing::find_undone;
+pub use restored_pages::RestoredPages;
 
 /// What the orders have made of an account.
 pub struct AccountState {
@@ -25,6 +31,23 @@ pub fn ask(pages: &mut Offline, account: &Address, query: Query) -> Result<Answe
         watch: None,
     };
     Ok(pages.query(&request, &query)?.answer)
+}
+
+async fn snapshot(
+    history: &History,
+    database: DatabaseId,
+    at: UnixMs,
+) -> Result<Snapshot, ArchiveError> {
+    let cluster = history.description();
+    let identity = StorageSecret(cluster.storage_secret).identity_in(cluster.cluster_id, database);
+    history.snapshot(database, identity, at).await
+}
+
+fn unless_damaged<T>(read: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match read {
+        Err(error) if error.is_outage() => Err(error),
+        read => Ok(read.ok()),
+    }
 }
 
 fn unexpected() -> Unanswered {
@@ -102,6 +125,8 @@ pub struct Latest<'a> {
     history: &'a History,
     database: DatabaseId,
     at: UnixMs,
+    /// Each account is looked for where it was before any growth.
+    begins_at_first_homes: bool,
     opened: BTreeMap<DatabaseId, Archived>,
 }
 
@@ -115,8 +140,14 @@ impl<'a> Latest<'a> {
             history,
             database,
             at,
+            begins_at_first_homes: false,
             opened: BTreeMap::new(),
         }
+    }
+
+    async fn if_readable(mut self) -> Result<Option<Self>, ArchiveError> {
+        let opened = self.read(self.database, |_| Ok(())).await;
+        Ok(unless_damaged(opened)?.map(|()| self))
     }
 
     pub async fn are_confirmed(&mut self) -> Result<bool, ArchiveError> {
@@ -146,6 +177,9 @@ impl<'a> Latest<'a> {
         address: &Address,
     ) -> Result<Option<AccountState>, ArchiveError> {
         let (mut database, mut number) = (self.database, None);
+        if self.begins_at_first_homes {
+            database = Layout::first_home(address.slot().0, self.history.description().databases);
+        }
         loop {
             let state = self.read(database, |pages| match ask(pages, address, Query::Slots)? {
                 Answer::Slots(report) => Ok(report.table.map(|it| it.find(address.slot()).1)),
@@ -174,10 +208,7 @@ impl<'a> Latest<'a> {
         let archived = match self.opened.entry(database) {
             Entry::Occupied(it) => it.into_mut(),
             Entry::Vacant(place) => {
-                let cluster = self.history.description();
-                let identity =
-                    StorageSecret(cluster.storage_secret).identity_in(cluster.cluster_id, database);
-                let snapshot = self.history.snapshot(database, identity, self.at);
+                let snapshot = snapshot(self.history, database, self.at);
                 place.insert(Archived::new(snapshot.await?))
             }
         };

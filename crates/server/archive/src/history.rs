@@ -134,15 +134,13 @@ impl History {
         Ok(open.iter().map(introduce).chain(refused).collect())
     }
 
-    /// The histories of the same mail that began after this one. Any of them may have served since.
-    pub async fn later_ones(&self) -> Result<Vec<Self>> {
+    /// All histories of the same mail, this one too, oldest first and without bounds.
+    pub async fn related_ones(&self) -> Result<Vec<Self>> {
         let (ours, key) = (self.description(), &self.0.key);
         let all = Catalogue::read(self.bucket(), key).await?.open.into_iter();
-        let later = all
+        let related = all
             .map(|it| it.1)
-            .skip_while(|it| it.cluster_id != ours.cluster_id)
-            .skip(1);
-        let related = later.filter(|it| it.storage_secret == ours.storage_secret);
+            .filter(|it| it.storage_secret == ours.storage_secret);
         Ok(related
             .map(|it| Self::new(self.bucket().clone(), key.clone(), it).anchored())
             .collect())
@@ -200,9 +198,9 @@ impl History {
         Ok(())
     }
 
-    /// Those of later histories count, since a restore of this one undoes them too.
+    /// Those of other histories count, since a restore of this one undoes them too.
     pub async fn has_had_holds(&self) -> Result<bool> {
-        for history in self.later_ones().await?.iter().chain([self]) {
+        for history in self.related_ones().await? {
             if damage(self.bucket().written_at(&history.note_of_holds()).await)?.is_ok() {
                 return Ok(true);
             }

@@ -33,7 +33,7 @@ pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
 pub use history::History;
 pub use label::{Label, Ownership, Takeover};
-pub use read::{Audit, Branch, OwnLog, RestoreBounds, Restored, Snapshot};
+pub use read::{Audit, Lineage, OwnLog, RestoreBounds, Restored, Shared, Snapshot};
 pub use rules::{Timings, uploader};
 pub use unlabelled::Beginning;
 pub use upload::{Archiver, ForeignLog, LiveCopy, Settings, Status, Verification};

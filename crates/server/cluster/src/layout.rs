@@ -125,7 +125,12 @@ impl Layout {
 
     /// Until slots move, each first database has one range of them, and the ranges differ in length by one at most.
     pub fn database_of(&self, slot: u16) -> DatabaseId {
-        DatabaseId((u64::from(slot) * u64::from(self.databases) / u64::from(SLOTS)) as u32)
+        Self::first_home(slot, self.databases)
+    }
+
+    /// The same, in any cluster that was made with that many.
+    pub fn first_home(slot: u16, databases: u32) -> DatabaseId {
+        DatabaseId((u64::from(slot) * u64::from(databases) / u64::from(SLOTS)) as u32)
     }
 
     /// The inverse of [`Self::database_of`]. `None` for a database that was added.

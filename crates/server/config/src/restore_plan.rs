@@ -31,7 +31,7 @@ pub struct RestorePlan {
     pub left_empty: BTreeSet<DatabaseId>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_had_holds: bool,
-    /// No new password, suspension or the like that the archived cluster confirmed is left out.
+    /// The archive has each new password, suspension or the like that its cluster took.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_every_order: bool,
 }

@@ -55,7 +55,7 @@ pub use push::Lookout;
 pub use reach::Reach;
 pub use restoring::{RestoreSource, await_next_lift_step};
 pub use router::Caller;
-pub use safeguards::{NotesByDatabase, NotesFile, SAFEGUARDS_LEVEL};
+pub use safeguards::{NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, UndoneOrders};
 pub use volume::{
     AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, FIRST_DISK,
     IdentifyDisk, MAX_DISKS,

@@ -104,7 +104,7 @@ async fn keep_opening(
                     .with_shares(host.0.shares.clone())
                     .with_return_space(host.0.return_space)
                     .with_growth(host.0.slots.has_grown.clone())
-                    .with_word_on_holds(host.0.notes.has_had_no_hold.clone())
+                    .with_word_on_holds(host.0.notes.undone_holds.clone())
                     .with_cluster_level(host.0.level.value.clone());
                 copy.open(&host, database, volume.clone());
                 // They may have changed while it had no way to hear of that.

@@ -270,6 +270,7 @@ fn restore_source(
         bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
         has_every_order: plan.has_every_order,
+        find_undone: |copy| Box::pin(candor_admin_api::later_orders::find_undone(copy)),
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),
     }))

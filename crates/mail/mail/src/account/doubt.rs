@@ -28,6 +28,11 @@ pub(crate) fn raise(pages: &mut dyn WritePages) -> Result<()> {
     records::put(pages, TREE, CONFIRMED, &(Epoch(u32::MAX), FolderId(0)))
 }
 
+/// Whether the doubt comes from a lost page, which may have had any account's record.
+pub(crate) fn is_raised(pages: &mut dyn ReadPages) -> Result<bool> {
+    Ok(confirmed(pages, Epoch(u32::MAX))?.is_some())
+}
+
 pub(crate) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
     if are_confirmed(pages, now.timeline)? {
         return Ok(());

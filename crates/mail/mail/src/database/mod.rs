@@ -23,7 +23,7 @@ mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica, Witness, Witnesses};
@@ -32,6 +32,7 @@ use candor_store::{Epoch, JobId, PageId, Position};
 use crate::folder::recent::Claims;
 use crate::job::{Stride, Time};
 use crate::quarantine::Quarantine;
+use crate::retention::undone_holds::{UndoneHold, UndoneHolds};
 use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
 use late_changes::LateChanges;
@@ -107,7 +108,7 @@ pub struct Database {
     return_space: bool,
     stride: Stride,
     cluster_level: Option<Arc<AtomicU64>>,
-    has_had_no_hold: Arc<AtomicBool>,
+    undone_holds: Arc<UndoneHolds>,
     outputs: VecDeque<Output>,
 }
 
@@ -139,7 +140,7 @@ impl Database {
             return_space: true,
             stride: Stride::USUAL,
             cluster_level: None,
-            has_had_no_hold: Arc::default(),
+            undone_holds: Arc::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -162,8 +163,8 @@ impl Database {
     }
 
     /// True while the cluster is known never to have had a legal hold, so that none can have been undone.
-    pub fn with_word_on_holds(mut self, has_had_no_hold: Arc<AtomicBool>) -> Self {
-        self.has_had_no_hold = has_had_no_hold;
+    pub fn with_word_on_holds(mut self, undone_holds: Arc<UndoneHolds>) -> Self {
+        self.undone_holds = undone_holds;
         self
     }
 
@@ -401,7 +402,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
-            has_had_no_hold: self.has_had_no_hold.load(Ordering::Relaxed),
+            undone_hold: UndoneHold::Possible,
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }

@@ -70,9 +70,14 @@ impl Database {
 
     /// `None` if the job has ended, or must wait for its account's share.
     fn admit(&mut self, id: JobId, now: Clock) -> Option<Attempt> {
-        let (start, time) = (self.log_end(), self.time(now));
+        let (start, mut time) = (self.log_end(), self.time(now));
         let job = self.jobs.get_mut(&id)?;
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
+        time.undone_hold = self.undone_holds.of(
+            self.replica.store().config().database,
+            self.timeline,
+            account,
+        );
         if job.share == Share::ToAsk
             && !operation.controls_access()
             // An operator needs this first, to control a renamed account's access.

@@ -2,6 +2,8 @@
 
 use candor_store::Epoch;
 
+use crate::retention::undone_holds::UndoneHold;
+
 const SECOND_BITS: u32 = 32;
 const MAX_SECONDS: u64 = (1 << SECOND_BITS) - 1;
 
@@ -17,8 +19,8 @@ pub(crate) struct Time {
     pub served_seconds: u64,
     /// The format level that every node is known to read.
     pub cluster_level: Option<u64>,
-    /// The cluster is known never to have had a legal hold.
-    pub has_had_no_hold: bool,
+    /// Whether the request's account may have had a legal hold that its database lacks.
+    pub undone_hold: UndoneHold,
 }
 
 impl Time {

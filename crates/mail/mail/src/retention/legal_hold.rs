@@ -2,7 +2,7 @@
 //! mail instead, with its reference to the stored message, and none of that expires.
 //!
 //! A forcing or a restore may undo a hold. So until the accounts are confirmed, every account keeps its mail,
-//! unless the cluster has never had a hold.
+//! unless it is known to have lost no hold.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
@@ -13,6 +13,7 @@ use crate::folder::names;
 use crate::job::meter::WriteMeter;
 use crate::job::{Result, Stop, Time};
 use crate::message::{adjacent, flags, stored};
+use crate::retention::undone_holds::UndoneHold;
 use crate::schema::keys::NameList;
 use crate::schema::{Action, Advance, Entry, Hidden, LegalHold, Listing, Named, Plan};
 use crate::schema::{level, records};
@@ -82,9 +83,11 @@ impl Mailbox<'_> {
         if self.is_under_legal_hold {
             return Ok(true);
         }
-        let may_be_held = !now.has_had_no_hold
-            && !doubt::are_confirmed(pages, now.timeline)?
-            && level::allows(pages, crate::RETENTION_LEVEL)?;
+        let may_be_held = match now.undone_hold {
+            UndoneHold::NeverAny => false,
+            UndoneHold::NotThisOne => doubt::is_raised(pages)?,
+            UndoneHold::Possible => !doubt::are_confirmed(pages, now.timeline)?,
+        } && level::allows(pages, crate::RETENTION_LEVEL)?;
         if may_be_held {
             let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
             expiry::schedule_at(pages, self.address, soon, now)?;

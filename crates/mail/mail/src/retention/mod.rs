@@ -2,6 +2,7 @@
 
 pub(crate) mod expiry;
 pub(crate) mod legal_hold;
+pub(crate) mod undone_holds;
 
 use std::ops::Bound;
 

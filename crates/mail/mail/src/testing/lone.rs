@@ -71,7 +71,7 @@ impl Lone {
             skips: self.skips,
             served_seconds: self.served_seconds,
             cluster_level: self.cluster_level,
-            has_had_no_hold: false,
+            undone_hold: crate::retention::undone_holds::UndoneHold::Possible,
         }
     }
 

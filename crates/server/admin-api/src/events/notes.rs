@@ -11,16 +11,16 @@ use super::{Events, Question};
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Events {
-    /// True if one of the database's nodes has reached the coordinator, or all of them keep the note.
-    /// A forcing needs the coordinator and two of those nodes.
+    /// True if one of the database's nodes has reached the coordinator. The others keep the note until
+    /// they do, but that proves nothing: a forcing may have to do without all their disks.
     pub(crate) async fn hand_note_over(&self, database: DatabaseId, note: SafeguardNote) -> bool {
         let (nodes, question) = (
             self.host.copies(database),
             Question::KeepNote(database, note),
         );
-        let (answers, silent) = self
+        let (answers, _) = self
             .ask_each::<bool>(&nodes, question, TAKEOVER_TIMEOUT)
             .await;
-        silent.is_empty() || answers.iter().any(|it| it.1)
+        answers.iter().any(|it| it.1)
     }
 }

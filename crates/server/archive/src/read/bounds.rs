@@ -145,6 +145,15 @@ impl History {
         Ok(())
     }
 
+    pub(super) fn pin_to_position(&self, database: DatabaseId, timeline: Epoch, log: Position) {
+        let end = End {
+            timeline,
+            log,
+            tail: None,
+        };
+        self.0.bounds.lock().ends.insert(database, end);
+    }
+
     async fn end_of(timeline: &Timeline) -> Result<End> {
         let tail = timeline.tails().await?.iter().map(|it| it.end).max();
         let in_sets = timeline.sets().await?.iter().map(|it| it.through).max();

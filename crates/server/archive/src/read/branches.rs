@@ -1,54 +1,59 @@
 //! The logs beside the one that is restored, which may hold orders that it lacks.
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity};
+use candor_store::{Epoch, Lsn, Position};
 
-use crate::format::SetKind;
-use crate::timeline::Timeline;
 use crate::{History, Result, UnixMs};
 
-/// What a later history has of a database that is restored to some time.
-pub enum Branch {
-    /// It has archived nothing since.
-    Idle,
-    /// It began with all that is restored.
-    Continues,
-    /// It lacks some of that, so only what it has changed since this time tells of its orders.
-    PartedEarlier(UnixMs),
+/// The forcings and restores that a log has been through.
+pub struct Lineage {
+    /// Where each of its timelines began, oldest first. The very first is left out.
+    pub(super) starts: Vec<Lsn>,
+    pub(super) end: Position,
+}
+
+/// What another log of a database shares with one.
+pub enum Shared {
+    All,
+    /// That timeline, up to that position.
+    Until(Epoch, Position),
+    Nothing,
+}
+
+impl Lineage {
+    pub fn shared_with(&self, other: &Self) -> Shared {
+        let count = self.shared_starts(other);
+        let left_at = |log: &Self| log.starts.get(count).map_or(log.end, |it| it.position);
+        let timeline = self.starts[..count].last().map_or(Epoch(0), |it| it.epoch);
+        match left_at(self).min(left_at(other)) {
+            Position::START => Shared::Nothing,
+            end if end == self.end => Shared::All,
+            end => Shared::Until(timeline, end),
+        }
+    }
+
+    /// The first of its timelines that `other` never had.
+    pub fn first_own_timeline(&self, other: &Self) -> Option<Epoch> {
+        (self.starts.get(self.shared_starts(other))).map(|it| it.epoch)
+    }
+
+    /// Whether one of the two was forced or restored out of the other's past.
+    pub fn has_branched_from(&self, other: &Self) -> bool {
+        self.starts != other.starts && !matches!(self.shared_with(other), Shared::Nothing)
+    }
+
+    fn shared_starts(&self, other: &Self) -> usize {
+        let pairs = self.starts.iter().zip(&other.starts);
+        pairs.take_while(|(ours, theirs)| ours == theirs).count()
+    }
 }
 
 impl History {
-    pub async fn branch_in(
-        &self,
-        later: &Self,
-        database: DatabaseId,
-        identity: Identity,
-        at: UnixMs,
-    ) -> Result<Branch> {
-        let mut first_set = None;
-        for epoch in later.timelines(database).await? {
-            // Only names are read, so any identity will do.
-            let sets = Timeline::new(later, database, identity, epoch)
-                .sets()
-                .await?;
-            let whole = sets.iter().filter(|it| it.kind != SetKind::Partial);
-            first_set = whole.map(|it| it.time).chain(first_set).min();
-        }
-        let Some((newest, first_set)) = later.newest_timeline(database).await?.zip(first_set)
-        else {
-            return Ok(Branch::Idle);
-        };
-        if newest.last_changed().await?.stated <= at {
-            return Ok(Branch::Idle);
-        }
-        let continues = match self.snapshot(database, identity, at).await {
-            Ok(restored) => newest.fork_from(restored.timeline()).await? >= Some(restored.end),
-            Err(error) if error.is_outage() => return Err(error),
-            Err(_) => false,
-        };
-        Ok(match continues {
-            true => Branch::Continues,
-            false => Branch::PartedEarlier(first_set.max(at)),
+    /// By the archive's clock. For a database that it lacks, it is when the cluster was last heard of.
+    pub async fn last_changed(&self, database: DatabaseId) -> Result<UnixMs> {
+        Ok(match self.newest_timeline(database).await? {
+            Some(timeline) => timeline.last_changed().await?.written,
+            None => self.all_complete_until().await?.unwrap_or_default(),
         })
     }
 
@@ -57,5 +62,12 @@ impl History {
         let history = self.anchored();
         history.pin_to_timeline(database, timeline).await?;
         Ok(history)
+    }
+
+    /// The same history, as if that database's log ended there.
+    pub fn ending_at(&self, database: DatabaseId, timeline: Epoch, log: Position) -> Self {
+        let history = self.anchored();
+        history.pin_to_position(database, timeline, log);
+        history
     }
 }

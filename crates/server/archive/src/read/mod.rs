@@ -16,7 +16,7 @@ mod tails;
 pub use audit::Audit;
 pub(crate) use audit::Defects;
 pub use bounds::RestoreBounds;
-pub use branches::Branch;
+pub use branches::{Lineage, Shared};
 pub(crate) use caches::Caches;
 pub(crate) use choice::{Served, When};
 pub use find::OwnLog;

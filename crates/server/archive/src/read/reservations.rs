@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_store::Epoch;
 
-use crate::{History, UnixMs};
+use crate::error::damage;
+use crate::{History, Result, UnixMs};
 
 const RESTORES: &str = "restores";
 
@@ -24,6 +25,18 @@ impl History {
             cluster_id,
             step_seconds,
         });
+    }
+
+    /// When the restore that made this cluster began, by the archive's clock, if it could write there.
+    pub async fn restored_at(&self) -> Result<Option<UnixMs>> {
+        let (bucket, mut times) = (self.bucket(), Vec::new());
+        for (name, _) in bucket.list(RESTORES).await?.objects {
+            let object = format!("{RESTORES}/{name}");
+            if damage(bucket.get(&object).await)?.is_ok_and(|it| it == self.description().name()) {
+                times.extend(damage(bucket.written_at(&object).await)?);
+            }
+        }
+        Ok(times.into_iter().min())
     }
 
     /// The first epoch from this one on whose step no other cluster has. An archive that takes no

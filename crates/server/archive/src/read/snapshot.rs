@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Identity, Lsn, PageId, Position, VerifiedPage};
 
+use super::branches::Lineage;
 use super::find::Logs;
 use super::point::Point;
 use crate::format::{Manifest, RANGE_PAGES};
@@ -118,6 +119,26 @@ impl Snapshot {
 
     pub fn timeline(&self) -> Epoch {
         (self.timeline.and_sequels().last()).map_or(self.timeline.epoch, |it| it.epoch)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        let (mut starts, mut parent) = (Vec::new(), Epoch(0));
+        for &opening in &self.manifest.epochs {
+            starts.extend(opening.epoch.starts_timeline(parent).then_some(opening));
+            parent = opening.epoch;
+        }
+        let sequels = self
+            .timeline
+            .and_sequels()
+            .filter_map(|it| it.sequel.as_ref());
+        starts.extend(sequels.map(|(position, next)| Lsn {
+            epoch: next.epoch,
+            position: *position,
+        }));
+        Lineage {
+            starts,
+            end: self.end,
+        }
     }
 
     /// If not, the archive may lack the last changes before the time that was asked for.

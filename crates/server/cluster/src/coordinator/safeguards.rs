@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! /candor/<cluster id>/safeguards/<number>  {"format":1,"safeguards":{"notes":[{"account":"ann@x",..}],"dropped":[..]}}
+//! /candor/<cluster id>/safeguards/<number>-<part>  The same, for the further notes of a restore.
 //! ```
 
 use candor_disk::DatabaseId;
@@ -22,7 +23,7 @@ pub type Commit = (Epoch, Position);
 
 const BEFORE_RESTORE: Commit = (Epoch(0), Position(u64::MAX));
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Safeguard {
     NewPassword,
@@ -99,6 +100,12 @@ pub struct Safeguards {
     /// Orders that a forcing has undone under another database or address. No log here has their commits.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inherited: Vec<SafeguardNote>,
+    /// How many other records have the notes of a restore that did not fit into this one.
+    #[serde(default)]
+    pub further_parts: usize,
+    /// A hold may be undone without a note, though logins need not wait.
+    #[serde(default)]
+    pub may_lack_holds: bool,
 }
 
 impl Record for Safeguards {
@@ -107,7 +114,7 @@ impl Record for Safeguards {
 
 impl Safeguards {
     /// They must fit into one value in etcd, which each login reads until the accounts are confirmed.
-    pub const MAX_UNDONE_BY_RESTORE: usize = 512;
+    const MAX_UNDONE_BY_RESTORE: usize = 512;
 
     /// For a database that may lack any order. No log has this commit.
     pub fn unknown() -> Self {
@@ -117,8 +124,22 @@ impl Safeguards {
         }
     }
 
+    pub fn unknown_holds() -> Self {
+        Self {
+            may_lack_holds: true,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the coordinator still has every note that it was given since the record was renewed.
+    pub fn is_remembered_in(&self, run: UnbrokenRun) -> bool {
+        self.complete_during.is_some_and(|it| it.nonce == run.nonce)
+    }
+
     /// Notes may come late or twice. The later commit wins.
     pub fn merge(&mut self, other: &Self) {
+        self.further_parts = self.further_parts.max(other.further_parts);
+        self.may_lack_holds |= other.may_lack_holds;
         for new in &other.notes {
             self.inherited.retain(|it| !new.replaces(it));
             let is_same = |it: &&mut SafeguardNote| {
@@ -167,6 +188,8 @@ impl Safeguards {
     }
 
     pub fn remove(&mut self, other: &Self) {
+        self.further_parts = self.further_parts.saturating_sub(other.further_parts);
+        self.may_lack_holds &= !other.may_lack_holds;
         self.inherited.retain(|it| !other.inherited.contains(it));
         self.notes.retain(|it| !other.notes.contains(it));
         self.dropped.retain(|it| !other.dropped.contains(it));
@@ -185,10 +208,68 @@ impl Coordinator {
         database: DatabaseId,
         change: impl Fn(&mut Safeguards),
     ) -> Result<(), CoordinatorError> {
+        self.change_notes(self.safeguards_key(database), change)
+            .await
+    }
+
+    /// Saves what a restore has undone, however much that is. A repeat changes nothing.
+    pub async fn note_restore(
+        &self,
+        database: DatabaseId,
+        mut undone: Safeguards,
+    ) -> Result<(), CoordinatorError> {
+        let run = self.present_run().await?;
+        if undone.notes.len() > Safeguards::MAX_UNDONE_BY_RESTORE {
+            undone.dropped.push(BEFORE_RESTORE);
+            let excess = undone.notes.split_off(Safeguards::MAX_UNDONE_BY_RESTORE);
+            for part in excess.chunks(Safeguards::MAX_UNDONE_BY_RESTORE) {
+                let key = self.part_key(database, undone.further_parts);
+                self.change_notes(key, |it| it.notes = part.to_vec())
+                    .await?;
+                undone.further_parts += 1;
+            }
+        }
+        let note = |noted: &mut Safeguards| {
+            if !noted.is_remembered_in(run) {
+                noted.merge(&undone);
+                // No run has this term, so later orders count as noted only from the next renewal on.
+                noted.complete_during = Some(UnbrokenRun {
+                    raft_term: u64::MAX,
+                    ..run
+                });
+            }
+        };
+        self.change_safeguards(database, note).await
+    }
+
+    /// The notes that did not fit into the record, but for those whose order it shows to be repeated.
+    pub async fn further_notes(
+        &self,
+        database: DatabaseId,
+    ) -> Result<Vec<SafeguardNote>, CoordinatorError> {
+        let (first, mut notes) = (self.safeguards(database).await?, Vec::new());
+        for part in 0..first.further_parts {
+            let (stored, _) =
+                (self.transact_record::<Safeguards>(self.part_key(database, part), None)).await?;
+            notes.extend(stored.unwrap_or_default().notes);
+        }
+        let later = Vec::from_iter(first.notes.iter().filter(|it| it.commit != BEFORE_RESTORE));
+        notes.retain(|old| !later.iter().any(|it| it.replaces(old)));
+        Ok(notes)
+    }
+
+    fn part_key(&self, database: DatabaseId, part: usize) -> String {
+        format!("{}-{part}", self.safeguards_key(database))
+    }
+
+    async fn change_notes(
+        &self,
+        key: String,
+        change: impl Fn(&mut Safeguards),
+    ) -> Result<(), CoordinatorError> {
         let (deadline, mut swap) = (Instant::now() + 2 * CALL_TIMEOUT, None);
         while Instant::now() < deadline {
-            let (stored, bytes) =
-                (self.transact_record(self.safeguards_key(database), swap)).await?;
+            let (stored, bytes) = (self.transact_record(key.clone(), swap)).await?;
             let stored: Safeguards = stored.unwrap_or_default();
             let mut changed = stored.clone();
             change(&mut changed);

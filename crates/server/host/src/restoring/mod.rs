@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::HostedCopy;
 use crate::peers::Asker;
+use crate::safeguards::{FindUndone, RestoredCopy};
 use crate::wire::{Question, Response};
 use crate::{Host, lifecycle};
 use remote::RemoteDisk;
@@ -52,6 +53,7 @@ pub struct RestoreSource {
     pub accepts_loss: bool,
     /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
     pub has_every_order: bool,
+    pub find_undone: FindUndone,
     pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
     pub plan_file: PathBuf,
@@ -205,11 +207,6 @@ impl Restoring {
         id: DatabaseId,
         nodes: Vec<NodeId>,
     ) -> Result<(), Failure> {
-        if !self.source.has_every_order {
-            let doubt_all = |noted: &mut Safeguards| noted.merge(&Safeguards::unknown());
-            let noting = host.0.coordinator.change_safeguards(id, doubt_all);
-            noting.await.map_err(io::Error::other)?;
-        }
         let (turn, host) = (self.turns.acquire().await, host.clone());
         let began = Instant::now();
         let written = self.blocking(move |it| it.write_copies(&host, id, &nodes));
@@ -245,12 +242,38 @@ impl Restoring {
         let archived = (host.0.storage_secret).identity_in(history.description().cluster_id, id);
         let config = lifecycle::store_config(host, id);
         let restore = history.restore(archived, source.at, source.accepts_loss, config, &disks);
-        let report = if source.left_empty.contains(&id) {
+        let (report, mut undone) = if source.left_empty.contains(&id) {
             self.runtime.block_on(history.leave_empty(config, &disks))?;
-            vec!["it is empty, since the archive has nothing of it for that time".to_owned()]
+            let why = "it is empty, since the archive has nothing of it for that time";
+            (vec![why.to_owned()], Safeguards::unknown_holds())
         } else {
-            self.runtime.block_on(restore)?.report()
+            let restored = self.runtime.block_on(restore)?;
+            let ends_early = source.at != UnixMs::LATEST
+                || restored.cut_short_by.is_some()
+                || !source.left_empty.is_empty();
+            let copy = RestoredCopy {
+                history,
+                at: source.at,
+                ends_early,
+                disk: disks[0],
+                config,
+            };
+            let found = self.runtime.block_on((source.find_undone)(copy))?;
+            ([restored.report(), found.report].concat(), found.orders)
         };
+        if !source.has_every_order {
+            undone.dropped = Safeguards::unknown().dropped;
+        }
+        // Before the seals, so that the database never serves without them.
+        let note = || {
+            host.0
+                .runtime
+                .block_on(host.0.coordinator.note_restore(id, undone.clone()))
+        };
+        while let Err(error) = note() {
+            tracing::warn!("database {id}: its restore waits for the coordinator: {error}");
+            std::thread::sleep(STAGE_TIMEOUT);
+        }
         copies.iter().try_for_each(RemoteDisk::seal)?;
         Ok(report)
     }

@@ -5,33 +5,26 @@
 //! | The coordinator was down, or an older release took orders | Any order up to the present commit |
 //! | The coordinator was wiped or restored | The same, and any that a database in doubt has lost |
 //! | Either, and the database is about to be forced | Any order |
+//! | It never was, the database is in doubt, and no node has a restore's notes | Any order |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_cluster::{Safeguards, UnbrokenRun, sleep_aligned};
+use candor_cluster::{Safeguards, sleep_aligned};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, CommitPoint, Operation, Query, Refusal, Request};
 use futures_util::future::join_all;
 
-use super::{NotesFile, SAFEGUARDS_LEVEL};
+use super::SAFEGUARDS_LEVEL;
 use crate::Host;
 use crate::router::AlwaysWaiting;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
-const LOOK_FOR_CONFIRMATION_EVERY: Duration = Duration::from_secs(5);
 
-fn unavailable(_: impl std::error::Error) -> Refusal {
+pub(super) fn unavailable(_: impl std::error::Error) -> Refusal {
     Refusal::Unavailable
-}
-
-/// Whether the coordinator still has every note that it was given since the record was renewed.
-fn is_remembered(noted: &Safeguards, run: UnbrokenRun) -> bool {
-    noted
-        .complete_during
-        .is_some_and(|it| it.nonce == run.nonce)
 }
 
 impl Host {
@@ -54,34 +47,26 @@ impl Host {
         &self,
         database: DatabaseId,
     ) -> Result<Safeguards, Refusal> {
-        let coordinator = &self.0.coordinator;
-        let mut noted = coordinator
-            .safeguards(database)
-            .await
-            .map_err(unavailable)?;
-        let run = coordinator.present_run().await.map_err(unavailable)?;
-        if !is_remembered(&noted, run) {
-            noted.merge(&self.undone_before_this_coordinator(database).await?);
+        let (mut noted, is_remembered) = self.safeguards_with_restore(database).await?;
+        if !is_remembered {
+            noted.merge(
+                &self
+                    .lacking_without_record()
+                    .unwrap_or_else(Safeguards::unknown),
+            );
         }
         Ok(noted)
     }
 
-    async fn undone_before_this_coordinator(
-        &self,
-        database: DatabaseId,
-    ) -> Result<Safeguards, Refusal> {
-        let restored = NotesFile::UndoneByRestore.read(&self.0.notes.data_folder);
-        let mut undone = match restored.await {
-            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => Safeguards::unknown(),
-            read => read
-                .map_err(unavailable)?
-                .remove(&database)
-                .unwrap_or_default(),
-        };
-        if self.0.coordinator.has_forgotten() {
-            undone.merge(&Safeguards::unknown());
+    /// What a database in doubt may lack, if neither the coordinator nor this node has a record.
+    /// `None` if a restore must have left one, which another node may still bring.
+    fn lacking_without_record(&self) -> Option<Safeguards> {
+        match self.0.coordinator.has_forgotten() {
+            true => Some(Safeguards::unknown()),
+            false => self
+                .has_seen_level_below(SAFEGUARDS_LEVEL)
+                .then(Safeguards::unknown_holds),
         }
-        Ok(undone)
     }
 
     /// The actives do this by themselves too, a moment later.
@@ -110,8 +95,13 @@ impl Host {
             return Ok(());
         }
         let mut lacking = Safeguards::default();
-        if !is_remembered(&noted, run) && self.are_accounts_in_doubt(database).await? {
-            lacking = self.undone_before_this_coordinator(database).await?;
+        if !noted.is_remembered_in(run)
+            && self.are_accounts_in_doubt(database).await?
+            && let (_, false) = self.safeguards_with_restore(database).await?
+        {
+            lacking = self
+                .lacking_without_record()
+                .ok_or(Refusal::AccountsInDoubt)?;
         }
         let CommitPoint { epoch, position } = self.present_commit(database).await?;
         lacking.dropped.push((epoch, position));
@@ -149,22 +139,5 @@ pub(super) async fn keep_renewing(host: &Host) {
         }
         let done = due.into_iter().zip(outcomes).filter(|it| it.1.is_ok());
         renewed.extend(done.map(|it| (it.0, run)));
-    }
-}
-
-pub(super) async fn forget_confirmed_restore(host: &Host) {
-    let (file, folder) = (NotesFile::UndoneByRestore, &host.0.notes.data_folder);
-    let mut undone = file.read(folder).await.unwrap_or_default();
-    while !undone.is_empty() {
-        sleep_aligned(LOOK_FOR_CONFIRMATION_EVERY).await;
-        let mut left = undone.clone();
-        for &id in undone.keys() {
-            if host.are_accounts_in_doubt(id).await == Ok(false) {
-                left.remove(&id);
-            }
-        }
-        if left.len() < undone.len() && file.write(folder, &left).await.is_ok() {
-            undone = left;
-        }
     }
 }

@@ -3,21 +3,25 @@
 
 mod completeness;
 mod files;
+mod holds;
 mod noting;
+mod restored;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal};
+use candor_mail::{
+    Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal, UndoneHolds,
+};
 use candor_store::Epoch;
 use tokio::sync::{Mutex, watch};
 
 use crate::Host;
 pub use files::NotesFile;
+pub use restored::{FindUndone, RestoredCopy, UndoneOrders};
 
 /// From this level on, every node notes the orders that it takes.
 pub const SAFEGUARDS_LEVEL: u64 = 5;
@@ -30,7 +34,7 @@ pub(crate) struct Notes {
     unsaved: watch::Sender<NotesByDatabase>,
     /// What [`NotesFile::Unsaved`] holds. `None` until it has been read.
     on_disk: Mutex<Option<NotesByDatabase>>,
-    pub has_had_no_hold: Arc<AtomicBool>,
+    pub undone_holds: Arc<UndoneHolds>,
 }
 
 impl Notes {
@@ -39,7 +43,7 @@ impl Notes {
             data_folder: data_folder.into(),
             unsaved: Default::default(),
             on_disk: Default::default(),
-            has_had_no_hold: Arc::default(),
+            undone_holds: Arc::default(),
         }
     }
 }
@@ -49,17 +53,22 @@ pub(crate) async fn keep(host: Host) {
         noting::keep_saving(&host),
         noting::keep_on_disk(&host),
         completeness::keep_renewing(&host),
-        completeness::forget_confirmed_restore(&host),
+        restored::keep_until_confirmed(&host),
+        holds::keep_telling(&host),
     );
 }
 
 impl Host {
-    /// Until this is called, a database in doubt keeps all deleted mail.
-    pub fn set_has_had_holds(&self, has_had_holds: bool) {
-        self.0
-            .notes
-            .has_had_no_hold
-            .store(!has_had_holds, Ordering::Relaxed);
+    /// With those that no login needs to know of, since all wait.
+    pub async fn all_undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
+        let mut undone = self.undone_safeguards(database).await?;
+        if undone.further_parts > 0 {
+            let further = self.0.coordinator.further_notes(database).await;
+            undone
+                .notes
+                .extend(further.map_err(completeness::unavailable)?);
+        }
+        Ok(undone)
     }
 
     /// The orders that the log of a database in doubt lacks.

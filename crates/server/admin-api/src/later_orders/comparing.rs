@@ -1,0 +1,186 @@
+//! The new passwords, suspensions and other such orders that a restore undoes: journal/safeguards.md.
+
+use std::collections::BTreeSet;
+
+use candor_archive::{ArchiveError, UnixMs};
+use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_disk::DatabaseId;
+use candor_host::{RestoredCopy, UndoneOrders};
+use candor_mail::Address;
+
+use super::other_logs::{self, OtherLog, Parting};
+use super::{AccountState, Latest, RestoredPages, addresses, snapshot, unless_damaged};
+
+pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, ArchiveError> {
+    let mut restored = RestoredPages::new(copy.disk, copy.config);
+    let (mut undone, mut orders) = (UndoneOrders::default(), BTreeSet::new());
+    for other in other_logs::find(&copy).await? {
+        let Some(accounts) = all_addresses(&mut restored) else {
+            undone.orders = Safeguards::unknown();
+            undone
+                .report
+                .push("its logins wait, since its accounts cannot be listed".into());
+            break;
+        };
+        let database = copy.config.database;
+        match compare(&mut restored, &accounts, database, &other, &mut orders).await {
+            Ok(()) => {}
+            Err(error) if error.is_outage() => return Err(error),
+            Err(error) => {
+                undone.report.push(format!(
+                    "its logins wait, since later passwords and suspensions cannot be read: {error}"
+                ));
+                orders.extend(accounts.into_iter().map(|it| (it, Safeguard::Unknown)));
+            }
+        }
+    }
+    let named = orders.iter().map(|it| (&it.0, it.1 == Safeguard::Unknown));
+    let do_all_wait = !undone.report.is_empty();
+    for (account, is_unknown) in BTreeSet::from_iter(named) {
+        let lack = match is_unknown {
+            true if do_all_wait => continue,
+            true => {
+                "may lack a later password, revocation or deletion. Repeat any before you confirm"
+            }
+            false => "lacks a later password, revocation, suspension, deletion or hold",
+        };
+        undone.report.push(format!("{account} {lack}"));
+    }
+    let notes = orders.into_iter();
+    let notes =
+        notes.map(|(account, it)| SafeguardNote::undone_by_restore(account.to_string(), it));
+    undone.orders.notes = notes.collect();
+    Ok(undone)
+}
+
+fn all_addresses(restored: &mut RestoredPages<'_>) -> Option<Vec<Address>> {
+    let mut accounts = Vec::new();
+    loop {
+        match restored.read(|it| addresses(it, accounts.last()))? {
+            next if next.is_empty() => return Some(accounts),
+            next => accounts.extend(next),
+        }
+    }
+}
+
+async fn compare(
+    restored: &mut RestoredPages<'_>,
+    accounts: &[Address],
+    database: DatabaseId,
+    other: &OtherLog,
+    undone: &mut BTreeSet<(Address, Safeguard)>,
+) -> Result<(), ArchiveError> {
+    let (mut latest, mut later) = (Latest::new(&other.history, database), Vec::new());
+    match other.parting {
+        Parting::BeforeGrowth => latest.begins_at_first_homes = true,
+        _ => later = latest.addresses().await?,
+    }
+    let mut earlier = Earlier::open(other, database).await?;
+    for address in BTreeSet::from_iter(accounts.iter().chain(&later)) {
+        let now = latest.state_of(address).await?;
+        let Some(then) = restored.read(|it| AccountState::read(it, address)) else {
+            undone.insert((address.clone(), Safeguard::Unknown));
+            continue;
+        };
+        let (then, now) = (then.as_ref(), now.as_ref());
+        let made_in = then.map(AccountState::created_in);
+        let was_never_there =
+            now.is_none() && other.parted_before.is_some_and(|it| made_in >= Some(it));
+        if !was_never_there && !AccountState::orders_between(then, now).is_empty() {
+            let orders = judge(
+                earlier.state_of(address).await?,
+                then,
+                now,
+                other.is_given_up,
+            );
+            undone.extend(orders.into_iter().map(|it| (address.clone(), it)));
+        }
+    }
+    Ok(())
+}
+
+/// The other log's accounts, or one of them, as far back as the archive tells.
+enum Earlier<T> {
+    AsRestored,
+    AtParting(Option<T>),
+    /// The parting is no longer in the archive, so this is the oldest state after it.
+    AfterParting(Option<T>),
+}
+
+impl<'a> Earlier<Latest<'a>> {
+    async fn open(other: &'a OtherLog, database: DatabaseId) -> Result<Self, ArchiveError> {
+        match &other.parting {
+            Parting::AsRestored => return Ok(Self::AsRestored),
+            Parting::NoAccounts => return Ok(Self::AtParting(None)),
+            Parting::BeforeGrowth => return Ok(Self::AfterParting(None)),
+            Parting::At(history) => {
+                if let Some(state) = Latest::new(history, database).if_readable().await? {
+                    return Ok(Self::AtParting(Some(state)));
+                }
+            }
+            Parting::Unknown => {}
+        }
+        let oldest = match snapshot(&other.history, database, UnixMs(0)).await {
+            Err(error) if error.is_outage() => return Err(error),
+            Err(ArchiveError::NoRestorePoint {
+                earliest: Some(at), ..
+            }) => {
+                Latest::as_of(&other.history, database, at)
+                    .if_readable()
+                    .await?
+            }
+            _ => None,
+        };
+        Ok(Self::AfterParting(oldest))
+    }
+
+    async fn state_of(&mut self, address: &Address) -> Result<Earlier<AccountState>, ArchiveError> {
+        Ok(match self {
+            Self::AsRestored => Earlier::AsRestored,
+            Self::AtParting(None) => Earlier::AtParting(None),
+            Self::AfterParting(None) => Earlier::AfterParting(None),
+            Self::AtParting(Some(all)) => unless_damaged(all.state_of(address).await)?
+                .map_or(Earlier::AfterParting(None), Earlier::AtParting),
+            Self::AfterParting(Some(all)) => {
+                Earlier::AfterParting(unless_damaged(all.state_of(address).await)?.flatten())
+            }
+        })
+    }
+}
+
+/// Which differences between the restored account (`then`) and the other log's (`now`) are undone orders.
+///
+/// | the difference | verdict |
+/// |---|---|
+/// | Both logs have replaced the password, or the account | None: the old one opens neither |
+/// | The other log made it | Undone |
+/// | A suspension or hold, and the parting is not known | Undone |
+/// | Any other, and the parting is not known | Unknown |
+/// | The password of an account that was added again after a forcing | Unknown |
+/// | The restored log made it | None |
+fn judge(
+    earlier: Earlier<AccountState>,
+    then: Option<&AccountState>,
+    now: Option<&AccountState>,
+    is_given_up: bool,
+) -> Vec<Safeguard> {
+    let differences = AccountState::orders_between(then, now);
+    let (before, is_parting) = match &earlier {
+        Earlier::AsRestored => return differences,
+        Earlier::AtParting(it) => (it.as_ref(), true),
+        Earlier::AfterParting(it) => (it.as_ref(), false),
+    };
+    let theirs = AccountState::orders_between(before, now);
+    let ours = AccountState::orders_between(before, then);
+    let id = |it: Option<&AccountState>| it.map(|it| it.profile.incarnation.account_id());
+    let verdict = |order| match order {
+        Safeguard::NewPassword if is_parting && ours.contains(&order) => None,
+        Safeguard::Deletion if is_parting && id(before) != id(then) => None,
+        _ if theirs.contains(&order) => Some(order),
+        Safeguard::Suspension | Safeguard::LegalHold if !is_parting => Some(order),
+        _ if !is_parting => Some(Safeguard::Unknown),
+        Safeguard::NewPassword if is_given_up && before.is_none() => Some(Safeguard::Unknown),
+        _ => None,
+    };
+    differences.into_iter().filter_map(verdict).collect()
+}

@@ -1,0 +1,159 @@
+"""Every kind of restore names the lockouts that it undoes, and keeps them until they are made up for."""
+
+import json
+
+from harness.cluster import PASSWORD, Cluster, address, candor
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
+from harness.system import in_parallel, wait_until
+from test_orders_in_other_logs import ANN, BOB, EVE, NEW_PASSWORD, RestoreCase
+from test_put_back import SetAsideCase
+
+
+class LockoutCase(RestoreCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start(databases=1, users=1)
+        self.add_account(ANN)
+        self.add_account(BOB)
+
+    def change_password(self, name: str, password: str = NEW_PASSWORD) -> None:
+        self.order("user passwd", name, "--password", password)
+
+    def assert_only_ann_stays_out(self, bobs_password: str = PASSWORD) -> None:
+        self.assertEqual([self.login_result(ANN), self.login_result(BOB, bobs_password)], ["UNAVAILABLE", "OK"])
+        self.assertIn(f"{ANN} is now suspended", self.confirm())
+        self.assertEqual([self.login_result(ANN), self.login_result(BOB, bobs_password)], ["CONTACTADMIN", "OK"])
+
+
+class OtherHistories(LockoutCase):
+    def histories(self) -> set[str]:
+        return {it.name for it in (self.archive.path / "histories").iterdir()}
+
+    def test_a_restore_of_an_unconfirmed_restore_finds_the_orders_of_the_first_history(self) -> None:
+        before, first = self.archived_moment(), self.histories()
+        self.change_password(ANN)
+        self.replace_cluster("one", "--at", before)
+        self.change_password(BOB)
+        self.add_account(EVE)
+        self.replace_cluster("two", "--history", *(self.histories() - first))
+        self.assertEqual(self.login_result(EVE), "OK")
+        self.assert_only_ann_stays_out(NEW_PASSWORD)
+
+    def test_a_restore_of_the_latest_state_finds_the_orders_of_a_later_history(self) -> None:
+        self.flush()
+        first = self.histories()
+        self.replace_cluster("one")
+        self.change_password(ANN)
+        self.replace_cluster("two", "--history", *first)
+        self.assert_only_ann_stays_out()
+
+    def test_it_finds_an_order_from_before_that_history_began_to_archive(self) -> None:
+        before, first = self.archived_moment(), self.histories()
+        self.change_password(BOB)
+        later = self.archived_moment()
+        self.flush()
+        self.cluster.destroy()
+        self.cluster = self.restore("one", "--at", before, archive=self.archive.url, archive_key=self.key)
+        self.change_password(ANN)
+        self.order("archive begin")
+        self.replace_cluster("two", "--at", later, "--history", *first)
+        self.assert_only_ann_stays_out(NEW_PASSWORD)
+
+    def test_an_account_that_has_moved_since_the_histories_parted_waits(self) -> None:
+        before, first = self.archived_moment(), self.histories()
+        self.order("database grow", "--to", 4)
+        moved = next(it for it in (ANN, BOB) if self.cluster.database_of(it) != 0)
+        self.replace_cluster("one", "--at", before)
+        self.change_password(moved)
+        self.replace_cluster("two", "--history", *first)
+        results = {it: self.login_result(it) for it in (ANN, BOB)}
+        self.assertEqual(results, {ANN: "OK", BOB: "OK", moved: "UNAVAILABLE"})
+        self.assertIn(moved, self.confirm())
+
+    def test_an_order_that_was_made_up_for_and_lifted_does_not_return(self) -> None:
+        before, first = self.archived_moment(), self.histories()
+        self.order("user suspend", ANN)
+        self.replace_cluster("one", "--at", before)
+        self.confirm()
+        self.order("user resume", ANN)
+        self.replace_cluster("two", "--history", *(self.histories() - first))
+        self.assertEqual(self.login_result(ANN), "OK")
+
+
+class Forced(LockoutCase, SetAsideCase):
+    uses_etcd = True
+
+    def test_a_restore_tells_a_password_that_a_forcing_undid_from_one_that_was_set_since(self) -> None:
+        self.flush()
+        self.lose_and_force(lambda: (self.change_password(ANN), self.change_password(BOB, "undone-secret")))
+        self.change_password(BOB)
+        self.replace_cluster("new")
+        self.assert_only_ann_stays_out(NEW_PASSWORD)
+
+
+class LostFile(LockoutCase):
+    def restore_and_lose_it_on(self, *nodes: int) -> None:
+        before = self.archived_moment()
+        self.change_password(ANN)
+        self.flush()
+        self.cluster.destroy()
+        self.try_restore("new", "--archive-key", self.key, "--at", before).check_returncode()
+        self.cluster = Cluster(self.folder / "new", users=1)
+        self.addCleanup(self.cluster.destroy)
+        for node in nodes:
+            (self.cluster.dir / f"node{node}/data/undone-orders").unlink()
+        self.cluster.start()
+
+    def test_one_node_that_has_it_is_enough(self) -> None:
+        self.restore_and_lose_it_on(1, 2)
+        wait_until(lambda: self.login_result(BOB) == "OK", "the third node's notes")
+        self.assert_only_ann_stays_out()
+
+    def test_all_logins_wait_if_no_node_has_it(self) -> None:
+        self.restore_and_lose_it_on(1, 2, 3)
+        self.assertEqual([self.login_result(ANN), self.login_result(BOB)], ["UNAVAILABLE"] * 2)
+        self.assertIn("may lack further orders", self.confirm())
+        self.assertEqual(self.login_result(BOB), "OK")
+
+
+class Fleet(LockoutCase):
+    def replace_by_fleet(self, at: str) -> None:
+        self.flush()
+        self.cluster.destroy()
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        self.cluster = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key, "--at", at)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.etcd.start()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+
+    def confirm(self) -> str:
+        node = self.cluster.living()
+        done = candor("database", "confirm-accounts", "--all", "--config", node.entry["config"])
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def test_confirming_suspends_and_names_those_who_were_locked_out_since(self) -> None:
+        before = self.archived_moment()
+        self.change_password(ANN)
+        self.replace_by_fleet(before)
+        is_recent = json.loads((self.cluster.dir / "restore.json").read_text()).get("has_every_order")
+        self.assertEqual(self.login_result(ANN), "UNAVAILABLE")
+        self.assertEqual(self.login_result(BOB), "OK" if is_recent else "UNAVAILABLE")
+        self.assertIn(f"{ANN} is now suspended", self.confirm())
+        self.assertEqual([self.login_result(ANN), self.login_result(BOB)], ["CONTACTADMIN", "OK"])
+
+    def test_that_holds_for_more_orders_than_fit_into_one_record(self) -> None:
+        def give_all(password: str) -> None:
+            self.cluster.living().admin("PUT", "/v1/test-users", {"addresses": names, "password": password})
+
+        names = [address(it) for it in range(520)]
+        give_all(PASSWORD)
+        before = self.archived_moment()
+        give_all(NEW_PASSWORD)
+        self.replace_by_fleet(before)
+        said, node = self.confirm(), self.cluster.living()
+        self.assertEqual([it for it in names if f"{it} is now suspended" not in said], [])
+        self.assertEqual([it for it in names if not node.admin("GET", f"/v1/users/{it}")["suspended"]], [])
