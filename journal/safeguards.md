@@ -28,11 +28,11 @@ An order is not held up by etcd, since locking out an intruder must always work.
 
 | option | verdict |
 |---|---|
-| Answer 503 to every order while etcd is away | Leaves no gap. But one ordinary outage would fail every change of password, although it took effect |
+| **Answer 503 to every order while etcd is away** | Leaves no gap. But an ordinary outage fails every change of password, although it took effect |
 | **Stamp the record with etcd's generation and raft term** | Any outage of all of etcd raises the term, and a wipe or restore changes the generation. The active then notes its present commit as "older orders may lack a note", and stamps anew. A forcing that finds an old stamp, or none, makes all logins wait |
 
-Only the second was built. A partition raises no term. So a node that cannot save a note hands it to the database's three nodes, which try etcd, and else keep it in memory and on disk.
-If none saves it and one is silent, the answer is 503.
+At first only the second was built. But a hang or a partition raises no term, so now both are: [the bug](bugs/a-forcing-misses-an-order-from-a-hang-of-etcd.md).
+A node that cannot save a note hands it to the database's three nodes, which try etcd, and else keep it in memory and on disk. If none saves it, the answer is 503.
 
 It costs one write for each database after each election in etcd. And if etcd's leader dies with the database's nodes, all its logins wait although no order may be lost.
 
@@ -40,11 +40,10 @@ It costs one write for each database after each election in etcd. And if etcd's 
 
 A restored cluster has a new etcd, so only the archive can tell.
 
-- The answer to an order waits until the archive has its log, or is 10 s behind. So an archive that is complete to within 10 s of now has every confirmed order. Otherwise logins on real hosts wait.
-- `candor restore --at` compares each restored account with the archive's latest state, and leaves notes in the data folders. That reads each directory, and the log since the last page set.
-- A fleet with `--at` does not compare, since a day has far more than 64 orders. All its logins wait.
+- An order is confirmed only once the archive has its log. On real hosts all logins also wait unless the archive is complete to within 10 s of now, which covers the orders that got 503.
+- Every restore compares each restored account with each other log in the archive: [which, and how](bugs/restores-missed-later-orders.md). `candor restore` leaves the notes in the data folders.
+- In a fleet the node that restores a database compares it, and gives etcd the notes before it seals the copies. `candor init` could have done it, but one machine would then read every database's log.
 
 ## What is left
 
-`candor dev` must serve a lost cluster's mail at once, and so lacks the orders from an outage of the archive that lasted until the loss.
-A forcing misses an order if etcd ran but took no note, and all three nodes then lost it. Only refusing orders in those outages would end either.
+An order that got 503 is in force, but a forcing, or a restore for `candor dev`, can undo it unseen. Its answer says so.

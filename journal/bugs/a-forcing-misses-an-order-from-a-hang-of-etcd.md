@@ -6,8 +6,11 @@
 
 **Cause.** A hang raises no raft term, so the notes in etcd pass for complete. The only other notes were on those three disks.
 
-**Fix.** None yet, and neither of these two was built. Such an order could get 503, but then every outage of etcd would fail every change of password. Or all logins could wait after every forcing. See [safeguards](../safeguards.md).
+**Fix.** An order is confirmed only once etcd has its note. Otherwise it is in force, and gets 503 with the advice to repeat it.
 
-**Cost.** After a forcing that follows such a hang, the operator must repeat the orders of that time.
+The other way was to let logins wait. But to etcd and the two old disks, this run is the same as one in which all three nodes died before the order.
+So all logins would wait after each forcing for which no node kept running, and confirming would then let the intruder in after all, since nobody could name him. That was not built.
 
-**Test.** `test_unnoted_orders.Forced.test_an_order_that_was_given_while_etcd_hung_outlasts_a_forcing`, which is expected to fail.
+**Cost.** While etcd is away, every new password, revocation, suspension, deletion and hold fails, although it takes effect. One that is not repeated can still be undone, as its answer says.
+
+**Test.** `test_an_order_in_a_hang_of_etcd_is_confirmed_only_once_it_outlasts_a_forcing`.

@@ -12,10 +12,19 @@ The tester of orders found five ways in which a restore undid a lockout or a hol
 
 It costs one listing for each database, and a read of its accounts in each other log. That was not timed.
 
-## What is left
-
-- A restore without `--at` does not compare other histories, and none compares those that began before the restored one.
-- In a history that parted earlier, an order from before its oldest page set is not seen.
-- Of two passwords on both sides of a forcing, either may be the later. That login waits, but confirming does not suspend the account.
-
 Tests: `test_orders_in_other_logs`. Each failed before.
+
+## The gaps which that left
+
+| how it showed | cause | fix |
+|---|---|---|
+| After a fleet's restore, `confirm-accounts` opened locked-out accounts and named none | Only `candor restore` compared | The node that restores a database runs the same comparison |
+| A restore of an unconfirmed restore, or of the latest state of an older history, let a replaced password in | Earlier histories were never compared, and later ones only with `--at` | All are, with their unconfirmed forcings. One is skipped only if it has not changed since the restored cluster was made, and that was confirmed |
+| An order from before a history's `archive begin` was missed. Of two passwords on both sides of a forcing, neither counted as the later | A log's own changes were counted from its first page set | They are counted from the record at which the two logs parted. If that has been pruned, or the database was added since, each account that differs waits |
+| Beyond 512 orders, confirming opened the accounts | One value in etcd held them all | The rest lie in further values, which only the list and the confirmation read |
+| With `undone-orders` deleted, everybody got in | No file passed for no order | A restore always writes an entry. Any node that has it gives it to the coordinator, and without one all logins wait |
+| `candor dev` let in a user who was suspended while the archive was away | The order was confirmed after 10 s without the archive | It gets 503. To let logins wait would do so after every restore of a lost cluster, whose archive looks the same |
+
+**Cost.** While the archive is away or unclaimed, each such order fails, although it takes effect. A restore reads each other history's log twice, and that before the parting once. That was not timed.
+
+Tests: `test_restored_lockouts`, `test_an_order_in_an_outage_of_the_archive_is_confirmed_only_once_it_outlasts_a_restore`.
