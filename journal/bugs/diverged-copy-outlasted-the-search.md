@@ -12,6 +12,10 @@
 **Fix** (`checks/sim`, `Cluster::expect_healthy`). The limit stays at 30 s. Its clock stops, for 60 s at most, only while the active has an acker, knows of a
 diverged copy, and lacks a page that the simulator itself made rot on every disk. All later checks still run. A limit of 100 s for all was rejected: it would hide every other slow recovery.
 
-**Tests.** `the_ending_waits_while_a_diverged_copy_is_asked_for_a_page_that_rotted_everywhere` fails without the fix.
-`the_ending_excuses_no_other_wait_for_a_diverged_copy` shows that the limit holds otherwise.
-`a_diverged_copy_is_replaced_within_30_s_though_no_copy_has_a_page` is still expected to fail.
+**Later** repair learnt to read `set-aside/`, so that an early move there loses nothing. The minute became 5 s, and the simulator's clock no longer stops.
+Ending the wait at the copy's final "no" was not chosen: a copy that is behind the wanted version never gives one.
+
+**Cost.** A page that the copy cannot read for those 5 s comes later, from its files.
+
+**Tests.** `a_diverged_copy_is_replaced_within_30_s_though_no_copy_has_a_page`, `a_page_that_rotted_everywhere_keeps_no_diverged_copy_past_the_ending`,
+`a_page_that_a_diverged_copy_could_not_read_in_time_comes_from_its_files_later`.

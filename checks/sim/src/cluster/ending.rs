@@ -19,8 +19,6 @@ use super::{Path, Totals, history};
 /// Longer than any message, or request to the coordinator, can be under way.
 const STRAGGLERS: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// What a diverged copy is given to supply a page that the active lacks.
-const PAGE_SUPPLY_TIME: Duration = Duration::from_secs(60);
 /// Leases end on whole seconds, and the active looks at them only now and then.
 const LEASE_SLACK: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -194,28 +192,8 @@ impl Cluster {
         }
     }
 
-    /// The clock stops, for a bounded time, while a diverged copy is asked for a page that rotted.
     pub fn expect_healthy(&mut self, problem: &str) {
-        let (deadline, mut excused) = (self.now + RECOVERY_TIMEOUT, Duration::ZERO);
-        while !self.is_healthy() {
-            let is_in_time = self.now < deadline + excused;
-            assert!(is_in_time, "hang: {problem} {}", self.describe());
-            if self.asks_diverged_copy_for_rotted_page() {
-                excused = (excused + LOOK_EVERY).min(PAGE_SUPPLY_TIME);
-            }
-            self.run_for(LOOK_EVERY);
-        }
-    }
-
-    /// And the other two copies serve meanwhile.
-    fn asks_diverged_copy_for_rotted_page(&self) -> bool {
-        self.active().is_some_and(|active| {
-            let status = self.status(active).expect("it is open");
-            let mut pending = self.replica(active).store().pending().iter();
-            !status.diverged.is_empty()
-                && status.passives.iter().any(|passive| passive.is_acker)
-                && pending.any(|page| self.liars.rotted.contains(&PageId(page)))
-        })
+        self.expect(problem, Self::is_healthy);
     }
 
     /// One copy serves, and both others are trusted ackers.

@@ -233,9 +233,19 @@ fn a_diverged_copy_is_replaced_though_the_only_passive_has_died_under_load() {
     }
 }
 
-// Known issue, expected to fail: it gets a minute to supply the page.
 #[test]
-#[should_panic(expected = "the diverged copy stays")]
+fn a_page_that_a_diverged_copy_could_not_read_in_time_comes_from_its_files_later() {
+    let (mut cluster, [dead, _, stale], page) = lose_a_page_unnoticed(0);
+    let rule = Rule::new(Fault::ReadError, cluster.file(FileKind::Pages));
+    (cluster.disk(dead)).script(rule.touching(bytes_of(page)).times(u64::MAX));
+    cluster.start(dead);
+    assert!(cluster.run_until(30 * SECOND, |it| is_set_aside(it, dead)));
+    assert!(!is_supplied(&cluster, page));
+    assert!(cluster.run_until(30 * SECOND, |it| is_supplied(it, page)));
+    assert_has_page(&mut cluster, stale, page);
+}
+
+#[test]
 fn a_diverged_copy_is_replaced_within_30_s_though_no_copy_has_a_page() {
     let (mut cluster, [dead, ..], page) = lose_a_page_unnoticed(0);
     rot_page(&cluster, dead, page);

@@ -325,9 +325,9 @@ fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     disk.flip_bit_at(pages, page.offset() + 100).unwrap();
     cluster.set_load(false);
     cluster.start(dead);
-    cluster.run_for(50 * SECOND);
+    cluster.run_for(4 * SECOND);
     assert!(!is_set_aside(&cluster, dead), "it had no time to supply");
-    assert_set_aside_without(&mut cluster, [dead, stale], page, 70);
+    assert_set_aside_without(&mut cluster, [dead, stale], page, 26);
 }
 
 #[test]

@@ -53,24 +53,13 @@ fn a_segment_that_went_with_a_rolled_back_disk_was_not_given_up() {
 }
 
 #[test]
-fn the_ending_waits_while_a_diverged_copy_is_asked_for_a_page_that_rotted_everywhere() {
+fn a_page_that_rotted_everywhere_keeps_no_diverged_copy_past_the_ending() {
     for seed in 0..4 {
         let (mut cluster, [dead, empty, stale], page) = lose_a_page_unnoticed(seed);
         cluster.rot_everywhere(page);
         [empty, stale].into_iter().for_each(|it| cluster.verify(it));
         cluster.start(dead);
-        let began = cluster.now();
         cluster.expect_healthy("not healthy");
-        assert!(is_set_aside(&cluster, dead) && cluster.now() - began > 60 * SECOND);
+        assert!(is_set_aside(&cluster, dead));
     }
-}
-
-/// The same wait, but for a page that the simulator did not take from every disk.
-#[test]
-#[should_panic(expected = "hang: not healthy")]
-fn the_ending_excuses_no_other_wait_for_a_diverged_copy() {
-    let (mut cluster, [dead, ..], page) = lose_a_page_unnoticed(0);
-    rot_page(&cluster, dead, page);
-    cluster.start(dead);
-    cluster.expect_healthy("not healthy");
 }

@@ -23,7 +23,8 @@ use crate::{Message, NodeId, Notice, Proof};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// The other copy gets this long to get over a read error, or to rebuild a page from its log.
-const SUPPLY_TIME: Duration = Duration::from_secs(60);
+/// After that, repair goes on asking its files where they are set aside.
+const SUPPLY_TIME: Duration = Duration::from_secs(5);
 /// Publishing and the first commit take a second copy, and no page is read before. So if they have
 /// not happened by then, the diverged copy has to make way.
 const PUBLISH_TIME: Duration = Duration::from_secs(1);
