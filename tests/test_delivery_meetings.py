@@ -126,6 +126,21 @@ class Deliveries(test_sieve.SieveCase):
         self.assertEqual(self.replies([USER], letter(2)), [250])
         wait_until(lambda: len(self.relay.taken) == 2, "the redirect and the response")
 
+    def test_mail_that_is_kept_for_want_of_better_has_the_sites_flags_and_is_not_deleted(self):
+        self.begin("keep;", site='addflag "site";')
+        self.relay.mood = "550"
+        scripts = [
+            r'redirect "far@away.test"; addflag "\\Deleted"; keep;',
+            r'redirect "far@away.test"; fileinto :flags "site \\deleted" "inbox";',
+            rf'redirect "{USER}"; addflag "\\Deleted";',
+            'redirect "far@away.test";',
+            'keep; fileinto "Missing";',
+        ]
+        for number, script in enumerate(scripts):
+            self.install(script)
+            self.assertEqual(self.replies([USER], letter(number)), [250])
+        self.assertEqual(self.stored(), [("INBOX", it, "site") for it in "01234"])
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

@@ -20,11 +20,22 @@ NESTED = b"".join(
     b"MIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=%03d\r\n\r\n--%03d\r\n" % (n, n) for n in range(120)
 )
 IN_ATTACHED = [("BODY", "später"), ("TEXT", "Subject: enclosed")]
+
+
+def attached(message, *encodings):
+    for encoding in encodings:
+        encode = base64.encodebytes if encoding == b"base64" else quopri.encodestring
+        message = ATTACHED % (encoding, encode(message))
+    return message
+
+
 # A message, what it has, and what it lacks.
 CASES = [
     ("\r\nha\u0302\u0323u GRO\u1e9e".encode(), [("BODY", "h\u1eadu"), ("BODY", "groß")], [("BODY", "hau")]),
     (ATTACHED % (b"base64", base64.encodebytes(INNER)), IN_ATTACHED, [("BODY", "picture"), ("BODY", "enclosed")]),
     (ATTACHED % (b"quoted-printable", quopri.encodestring(INNER)), IN_ATTACHED, []),
+    (attached(INNER, b"base64", b"base64"), IN_ATTACHED, [("BODY", "absent")]),
+    (attached(INNER, b"base64", b"quoted-printable", b"base64", b"base64"), IN_ATTACHED, [("BODY", "absent")]),
     (NESTED + ATTACHED % (b"quoted-printable", quopri.encodestring(INNER)), IN_ATTACHED, []),
     (
         b"MIME-Version: 1.0\r\nContent-Type: text/plain; charset=euc-jp\r\n\r\n" + "9\u301c5 \u22123".encode("euc-jp"),

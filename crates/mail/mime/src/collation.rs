@@ -60,6 +60,8 @@ fn push_in_order(folded: &mut String, character: char) {
 fn capital(character: char) -> char {
     let mut capitals = character.to_uppercase();
     match (capitals.next(), capitals.next()) {
+        // The iota subscript stays a mark, so that later marks can be put before it.
+        _ if character == '\u{345}' => character,
         (Some('ẞ'), None) => 'ß',
         (Some(only), None) => only,
         _ => character,

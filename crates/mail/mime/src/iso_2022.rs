@@ -1,4 +1,5 @@
 //! ISO-2022-JP-2 (RFC 1554), ISO-2022-JP-3 and ISO-2022-KR (RFC 1557), which the libraries lack.
+//! Also ISO-2022-JP, in which they take two escapes in a row for an error, as browsers do.
 //!
 //! Escapes switch between character sets. Each set of two-byte characters but JIS X 0213 is one of the libraries'
 //! EUC encodings without the top bits, so their tables do the rest.
@@ -15,6 +16,8 @@ const UNKNOWN: char = char::REPLACEMENT_CHARACTER;
 #[derive(Clone, Copy)]
 enum Set {
     Ascii,
+    /// ASCII, but for a yen sign and an overline.
+    Roman,
     Katakana,
     /// With the bytes that come before a character in that encoding.
     TwoBytes(&'static Encoding, &'static [u8]),
@@ -38,7 +41,9 @@ impl Iso2022 {
     pub fn named(name: &[u8]) -> Option<Self> {
         let is_known = matches!(
             name.to_ascii_lowercase().as_slice(),
-            b"iso-2022-jp-2"
+            b"iso-2022-jp"
+                | b"csiso2022jp"
+                | b"iso-2022-jp-2"
                 | b"csiso2022jp2"
                 | b"iso-2022-jp-1"
                 | b"iso-2022-jp-3"
@@ -81,7 +86,11 @@ impl Iso2022 {
                 text.push('\n');
             }
             (0x80.., _) => text.push(UNKNOWN),
-            (byte, Set::Ascii) | (byte @ (..=b' ' | 0x7f), _) => text.push(byte.into()),
+            (b'\\', Set::Roman) => text.push('¥'),
+            (b'~', Set::Roman) => text.push('‾'),
+            (byte, Set::Ascii | Set::Roman) | (byte @ (..=b' ' | 0x7f), _) => {
+                text.push(byte.into())
+            }
             (byte, Set::Katakana) => push(text, EUC_JP, &[0x8e, byte | 0x80]),
             (_, _) if !bytes.get(1)?.is_ascii_graphic() => text.push(UNKNOWN),
             (row, set) => {
@@ -102,7 +111,8 @@ impl Iso2022 {
     fn escape(&mut self, bytes: &[u8], text: &mut String) -> Option<usize> {
         let (set, length) = match bytes[1..] {
             [] | [b'(' | b'$' | b'.' | b'N'] | [b'$', b'(' | b')'] => return None,
-            [b'(', b'B' | b'J', ..] => (Set::Ascii, 3),
+            [b'(', b'B', ..] => (Set::Ascii, 3),
+            [b'(', b'J', ..] => (Set::Roman, 3),
             [b'(', b'I', ..] => (Set::Katakana, 3),
             [b'$', b'@' | b'B', ..] => (Set::TwoBytes(EUC_JP, b""), 3),
             [b'$', b'A', ..] => (Set::TwoBytes(GBK, b""), 3),

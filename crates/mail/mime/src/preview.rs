@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use mail_parser::decoders::html::add_html_token;
-
 use crate::{Inside, Part, TextDecoder, TransferDecoder, after_tag};
 
 const MAX_PREVIEW_CHARS: usize = 200;
@@ -89,7 +87,7 @@ fn visible_text(html: &str) -> String {
                     .take_while(|&&it| it.is_ascii_alphanumeric() || it == b'#')
                     .count();
                 at += bytes + usize::from(rest.get(bytes) == Some(&b';'));
-                add_html_token(&mut text, &html.as_bytes()[start..at], false);
+                text += &htmlize::unescape(&html[start..at]);
             }
             _ => text.push('<'),
         }

@@ -1,4 +1,4 @@
-//! Decoders for the charsets that neither library has.
+//! Decoders for the charsets that encoding_rs lacks, and that mail-parser lacks or gets wrong.
 
 use mail_parser::decoders::charsets::DecoderFnc;
 
@@ -10,8 +10,13 @@ pub(crate) fn line_decoder(name: &[u8]) -> Option<DecoderFnc> {
         b"ibm437" | b"cp437" => Some(ibm437),
         b"euc-jisx0213" | b"euc-jis-2004" => Some(jis_x_0213::decode_euc),
         b"shift_jisx0213" | b"shift_jis-2004" => Some(jis_x_0213::decode_shift_jis),
+        b"utf-7" | b"utf_7" | b"utf7" | b"csutf7" | b"unicode-1-1-utf-7" => Some(utf_7),
         _ => None,
     }
+}
+
+fn utf_7(bytes: &[u8]) -> String {
+    charset::UTF_7.decode_without_bom_handling(bytes).0.into()
 }
 
 fn ibm437(bytes: &[u8]) -> String {

@@ -28,13 +28,17 @@ pub fn decode_header(value: &[u8]) -> String {
             text += &String::from_utf8_lossy(between);
         }
         done = start + 1 + bytes;
-        run.words.push(&value[start + 1..done.min(value.len())]);
+        let encoded = &value[start + 1..done.min(value.len())];
+        if !run.has_charset_of(encoded) {
+            text += &run.take();
+        }
+        run.words.push(encoded);
         run.text += &word;
     }
     text + &run.take() + &String::from_utf8_lossy(&value[done..])
 }
 
-/// Encoded words that follow each other, and their text when each is decoded alone.
+/// Encoded words of one charset that follow each other, and their text when each is decoded alone.
 #[derive(Default)]
 struct Run<'a> {
     words: Vec<&'a [u8]>,
@@ -42,18 +46,29 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    fn charset(&self) -> Option<&[u8]> {
+        charset_of(self.words.first()?)
+    }
+
+    fn has_charset_of(&self, word: &[u8]) -> bool {
+        (self.charset().zip(charset_of(word)))
+            .is_some_and(|(own, its)| own.eq_ignore_ascii_case(its))
+    }
+
     fn take(&mut self) -> String {
+        // Behind a cut, such a word lacks its escape, and reads as ASCII.
+        let has_escapes = self.charset().and_then(Iso2022::named).is_some();
         let Self { words, text } = std::mem::take(self);
-        let may_be_cut = words.len() > 1 && text.contains(char::REPLACEMENT_CHARACTER);
+        let may_be_cut =
+            words.len() > 1 && (has_escapes || text.contains(char::REPLACEMENT_CHARACTER));
         may_be_cut.then(|| joined(&words)).flatten().unwrap_or(text)
     }
 }
 
-/// Some mail programs end a word in the middle of a character. None if the charsets differ.
+/// Some mail programs end a word in the middle of a character.
 fn joined(words: &[&[u8]]) -> Option<String> {
     let (charset, mut bytes) = (charset_of(words[0])?, Vec::new());
     for word in words {
-        charset_of(word).filter(|it| it.eq_ignore_ascii_case(charset))?;
         bytes.extend(bytes_of(
             &[word.strip_suffix(b"?=")?, padding(word), b"?="].concat(),
         )?);

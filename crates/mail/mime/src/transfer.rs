@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use crate::{Content, Decoder};
 
+#[derive(Clone)]
 pub struct TransferDecoder(Decoder);
 
 impl TransferDecoder {

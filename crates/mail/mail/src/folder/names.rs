@@ -3,6 +3,8 @@
 //! A folder that is deleted leaves its children. Its name is then only *implied* by theirs: it has
 //! no record, and goes with the last of them.
 
+use std::collections::BTreeSet;
+
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 
@@ -124,6 +126,10 @@ impl Mailbox<'_> {
         let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
         let defies_name = uses == Uses::NONE && Uses::usual_for(&name) != Uses::NONE;
         let has_no_use = defies_name && level::allows(pages, NO_USE_LEVEL)?;
+        let may_free_a_use = [named.uses, Uses::usual_for(&name)]
+            .into_iter()
+            .any(expires);
+        let before = (may_free_a_use.then(|| self.expiring_names(pages))).transpose()?;
         records::put(
             pages,
             tree,
@@ -140,7 +146,20 @@ impl Mailbox<'_> {
                 "a folder of that name keeps its usual use until `candor upgrade finish`",
             ));
         }
+        // An order about one folder must not make another's mail expire.
+        if let Some(before) = before {
+            for heir in self.expiring_names(pages)?.difference(&before) {
+                if *heir != name {
+                    self.set_uses(pages, heir, Uses::NONE)?;
+                }
+            }
+        }
         Ok(())
+    }
+
+    fn expiring_names(&self, pages: &mut dyn WritePages) -> Result<BTreeSet<String>> {
+        let names = self.list_names(pages, false)?.into_iter();
+        Ok((names.filter(|it| expires(it.uses)).map(|it| it.name)).collect())
     }
 
     /// A parent that was deleted stays so.
@@ -191,4 +210,8 @@ impl From<BadName> for Stop {
             BadName::Odd => Self::invalid(why.to_string()),
         }
     }
+}
+
+fn expires(uses: Uses) -> bool {
+    uses.has(Uses::TRASH) || uses.has(Uses::JUNK)
 }

@@ -321,3 +321,28 @@ fn a_usual_name_gives_no_use_once_it_is_told_to_have_none() {
         assert_eq!((answer.is_ok(), lone.names(ANN)[1].uses), (is_taken, shown));
     }
 }
+
+#[test]
+fn a_use_that_is_taken_from_one_folder_makes_no_other_expire() {
+    for (level, is_taken) in [(4, false), (5, true)] {
+        for (name, new_uses) in [("Trash", Uses::NONE), ("Corbeille", Uses::ARCHIVE)] {
+            let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
+            for (name, uses) in [
+                ("Deleted Items".into(), Uses::NONE),
+                (name.into(), Uses::TRASH),
+            ] {
+                lone.must(ANN, Change::CreateFolder { name, uses });
+            }
+            let (name, uses) = (name.into(), new_uses);
+            let answer = lone.change(ANN, Change::SetUses { name, uses });
+            let other = lone
+                .names(ANN)
+                .into_iter()
+                .find(|it| it.name == "Deleted Items");
+            assert_eq!(
+                (answer.is_ok(), other.unwrap().uses),
+                (is_taken, Uses::NONE)
+            );
+        }
+    }
+}

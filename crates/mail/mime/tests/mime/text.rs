@@ -65,6 +65,13 @@ fn bodies_are_decoded_even_around_flaws_and_cuts() {
         ("ISO-2022-JP", "7bit", "\x1b$BF|K\\\x1b(Ba", "日本a"),
         ("utf-16", "base64", "/v8AYWXl", "a日"),
         ("utf-7", "7bit", "gr+APw-n\nx", "grün\nx"),
+        ("utf-7", "7bit", "n+AOk a +- b", "né a + b"),
+        (
+            "iso-2022-jp",
+            "7bit",
+            "\x1b$BF|\x1b(B\x1b$BK\\\x1b(J\\",
+            "日本¥",
+        ),
         ("unheard-of", "8bit", "grün", "grün"),
         ("us-ascii", "7bit", "grün", "grün"),
     ] {
@@ -135,6 +142,14 @@ fn every_set_of_iso_2022_is_decoded_however_the_text_is_cut() {
 fn a_character_that_is_cut_between_two_encoded_words_is_joined() {
     let decoded = |value: &str| decode_header(value.as_bytes());
     assert_eq!(decoded("=?utf-8?q?gr=C3?= =?UTF-8?b?vG4?= x"), "grün x");
+    assert_eq!(
+        decoded("=?latin1?q?=E4?= =?utf-8?q?=C3?= =?utf-8?q?=BC?="),
+        "äü"
+    );
+    assert_eq!(
+        decoded("=?iso-2022-jp?q?=1B$BF|?= =?iso-2022-jp?q?K=5C=1B(B?="),
+        "日本"
+    );
     assert_eq!(
         decoded("=?utf-8?q?=C3?= x =?utf-8?q?=BC?="),
         "\u{fffd} x \u{fffd}"
@@ -259,4 +274,12 @@ fn the_characters_that_jis_x_0213_added_are_decoded() {
 fn a_charset_that_browsers_refuse_keeps_its_ascii() {
     let text = candor_mime::TextDecoder::new(b"hz-gb-2312").decode(b"invoice 7", true);
     assert_eq!(text, "invoice 7");
+}
+
+#[test]
+fn an_iota_subscript_folds_alike_before_and_after_an_accent() {
+    assert_eq!(
+        candor_mime::fold("ω\u{345}\u{301}"),
+        candor_mime::fold("\u{1ff4}")
+    );
 }

@@ -172,7 +172,7 @@ impl Filtering {
                     script,
                     content,
                     Facts {
-                        flags,
+                        flags: flags.clone(),
                         ..facts.clone()
                     },
                     &mut duplicates,
@@ -187,8 +187,8 @@ impl Filtering {
                 remarks.has_failed = true;
                 continue;
             };
+            let mut lacks_redirect = outcome.has_loop;
             if outcome.has_loop {
-                remarks.has_failed = true;
                 let account = &self.account;
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
             }
@@ -215,10 +215,15 @@ impl Filtering {
                 let unsent = sender.send(&outcome, !filings.is_empty()).await?;
                 redirects.extend(unsent.for_now);
                 remarks.redirected_to.append(&mut outcome.redirects);
-                if unsent.is_any_refused {
-                    remarks.has_failed = true;
-                    outcome.keep.get_or_insert_default();
-                }
+                lacks_redirect |= unsent.is_any_refused;
+            }
+            if lacks_redirect {
+                remarks.has_failed = true;
+                self.keep_for_good(&mut outcome, flags);
+            }
+            if script.is_of_site() {
+                remarks.site_flags = flags_named(outcome.keep.clone().unwrap_or_default());
+                remarks.site_flags.system &= !Flags::DELETED;
             }
             let later = &outcome.filings[outcome.filings_before_keep..];
             is_keep_outdone = later
@@ -253,6 +258,16 @@ impl Filtering {
             (remarks.later_changes).extend(notes);
         }
         Ok(Verdict::File(filings, redirects, remarks))
+    }
+
+    /// The script may have marked its copy as deleted only because it counted on a redirect.
+    fn keep_for_good(&self, outcome: &mut Outcome, first_flags: Vec<String>) {
+        let kept = outcome.keep.get_or_insert(first_flags);
+        let same =
+            (outcome.filings.iter_mut()).filter(|it| canonical_name(&it.folder) == self.folder);
+        for flags in same.map(|it| &mut it.flags).chain([kept]) {
+            flags.retain(|it| it != "\\Deleted");
+        }
     }
 
     /// Runs the script again for as long as a look-up shows that it has assumed something wrong.
@@ -355,9 +370,8 @@ impl Filtering {
     }
 }
 
-/// A folder gets a message once, with the flags that were named last (RFC 5232, section 3).
-fn add(filings: &mut Vec<Filing>, folder: &str, names: Vec<String>, creates: Option<Uses>) {
-    let (folder, mut flags) = (canonical_name(folder), Flags::default());
+fn flags_named(names: Vec<String>) -> Flags {
+    let mut flags = Flags::default();
     for name in names {
         match name.as_str() {
             "\\Seen" => flags.system |= Flags::SEEN,
@@ -368,6 +382,12 @@ fn add(filings: &mut Vec<Filing>, folder: &str, names: Vec<String>, creates: Opt
             _ => flags.keywords.push(name),
         }
     }
+    flags
+}
+
+/// A folder gets a message once, with the flags that were named last (RFC 5232, section 3).
+fn add(filings: &mut Vec<Filing>, folder: &str, names: Vec<String>, creates: Option<Uses>) {
+    let (folder, flags) = (canonical_name(folder), flags_named(names));
     match filings.iter_mut().find(|it| it.folder == folder) {
         Some(same) => (same.flags, same.creates) = (flags, creates.or(same.creates)),
         None => filings.push(Filing {

@@ -24,6 +24,8 @@ pub(crate) struct Remarks {
     pub rejection: Option<String>,
     /// No part of the event: these are made once the message is saved.
     pub later_changes: Vec<Change>,
+    /// Nor are these: a message that cannot be filed is kept with them.
+    pub site_flags: Flags,
 }
 
 impl Verdict {

@@ -25,6 +25,7 @@ async fn a_preview_is_the_first_visible_text_and_marks_nothing() {
         ("text/plain\r\n\r\n a\r\n\t\"b\" ", r#""a \"b\"""#),
         (html, "\"one 1 < 2 & R&D end\""),
         (mixed, "\"yes\""),
+        ("text/html\r\n\r\n&copy 9&nbsp&#128;", "{8}\r\n© 9 €"),
         ("image/png\r\n\r\nxx", "\"\""),
         (
             &(long.to_owned() + &"=E9".repeat(9000)),

@@ -117,9 +117,13 @@ impl Delivery {
             }
             let account = &self.target.account;
             tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
-            result = (self.file(service, &own_folder, redirects, twins, message)).await;
-            // The flags of its twins must not cost it the message.
-            if result.as_ref().is_err_and(|it| !it.is_temporary()) && !twins.later.is_empty() {
+            let mut flagged = own_folder.clone();
+            flagged[0].flags = remarks.site_flags.clone();
+            result = (self.file(service, &flagged, redirects, twins, message)).await;
+            // The keywords of the site or of its twins must not cost it the message.
+            let may_have_keywords =
+                !(twins.later.is_empty() && flagged[0].flags.keywords.is_empty());
+            if result.as_ref().is_err_and(|it| !it.is_temporary()) && may_have_keywords {
                 twins.later = &[];
                 result = (self.file(service, &own_folder, redirects, twins, message)).await;
             }

@@ -6,6 +6,7 @@ use candor_mime::{
     Charset, Envelope, Field, FlatScanner, Inside, Part, Structure, TextDecoder, TransferDecoder,
     decode_header, fields, fold, fold_into,
 };
+use futures_util::future::BoxFuture;
 use memchr::memmem::Finder;
 
 use super::attached::{Cursor, Decoded};
@@ -21,6 +22,8 @@ use crate::imap::summaries::grams::GRAM_BYTES;
 use crate::imap::syntax::{EnvelopeField, Place};
 
 const PIECE_BYTES: usize = 32 * 1024;
+/// An encoded message that lies in so many others is searched as one text. Each level decodes all above it again.
+const MAX_ENCODED_DEPTH: usize = 4;
 /// Room for the combining marks at the end of a piece, among which the next may put more.
 const MARKS_BYTES: usize = 128;
 /// Once folded.
@@ -181,7 +184,8 @@ impl Scan<'_, '_> {
             for part in structure.parts() {
                 (self.part(content, part, part.inside != Inside::Nothing)).await?;
                 if part.content.is_encoded_message() {
-                    Box::pin(self.encoded_message(content, part)).await?;
+                    self.encoded_message(content, Cursor::new(part, None))
+                        .await?;
                 }
             }
             return Ok(());
@@ -201,7 +205,9 @@ impl Scan<'_, '_> {
                     let is_encoded_message = flat.part.content.is_encoded_message();
                     has_encoded_message |= is_encoded_message;
                     match is_encoded_message && !flat.holds_parts {
-                        true => Box::pin(self.encoded_message(content, &flat.part)).await?,
+                        true => {
+                            (self.encoded_message(content, Cursor::new(&flat.part, None))).await?
+                        }
                         false => self.part(content, &flat.part, flat.holds_parts).await?,
                     }
                 }
@@ -214,14 +220,29 @@ impl Scan<'_, '_> {
         Ok(())
     }
 
-    /// One cursor finds its parts, and another reads each after it.
-    async fn encoded_message(
+    fn encoded_message<'a>(
+        &'a mut self,
+        content: &'a mut impl Source,
+        start: Cursor,
+    ) -> BoxFuture<'a, Result<(), Failure>> {
+        Box::pin(async move {
+            if (self.decoded_parts(content, &start, FlatScanner::default())).await? {
+                let scanner = FlatScanner::sparing_encoded_messages();
+                self.decoded_parts(content, &start, scanner).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// One cursor finds the parts, and another reads each after it. Says whether one is an encoded message.
+    async fn decoded_parts(
         &mut self,
         content: &mut impl Source,
-        part: &Part,
-    ) -> Result<(), Failure> {
-        let (mut ahead, mut behind) = (Cursor::new(part), Cursor::new(part));
-        let (mut scanner, mut unread) = (FlatScanner::default(), 0..u64::MAX);
+        start: &Cursor,
+        mut scanner: FlatScanner,
+    ) -> Result<bool, Failure> {
+        let (mut ahead, mut behind) = (start.clone(), start.clone());
+        let (mut unread, mut has_encoded_message) = (0..u64::MAX, false);
         while self.seeks(is_in_body) && !unread.is_empty() {
             let mut decoded = Decoded(&mut ahead, content);
             let piece = self
@@ -229,21 +250,22 @@ impl Scan<'_, '_> {
                 .wait_for(decoded.next(&mut unread, PIECE_BYTES))
                 .await?;
             for flat in scanner.feed(&piece.unwrap_or_default(), unread.is_empty()) {
-                let (decoded, part) = (&mut Decoded(&mut behind, content), &flat.part);
+                let (part, is_encoded) = (&flat.part, flat.part.content.is_encoded_message());
+                has_encoded_message |= is_encoded;
+                let inner = (is_encoded && !flat.holds_parts && start.depth() < MAX_ENCODED_DEPTH)
+                    .then(|| Cursor::new(part, Some(&behind)));
+                let decoded = &mut Decoded(&mut behind, content);
                 if part.header.start == 0 {
                     self.header(decoded, part.header.clone(), false).await?;
                 }
-                // One that is encoded once more is searched as one text.
-                self.part(
-                    decoded,
-                    part,
-                    flat.holds_parts && !part.content.is_encoded_message(),
-                )
-                .await?;
+                self.part(decoded, part, flat.holds_parts).await?;
+                if let Some(inner) = inner {
+                    self.encoded_message(content, inner).await?;
+                }
             }
             self.pace.step().await?;
         }
-        Ok(())
+        Ok(has_encoded_message)
     }
 
     /// All but the message's own header.
