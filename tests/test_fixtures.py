@@ -162,12 +162,16 @@ class NamedAtLevel4(Grown):
         self.assertRaises(ImapError, self.cluster.living().imap, "maiden@example.test")
 
 
+def archived_objects():
+    return {it: it.stat().st_mtime_ns for it in (HOME / "archive").rglob("*") if it.is_file()}
+
+
 class Interrupted(FixtureCase):
     fixture = "633bdd2-interrupted"
-    was_archive_claimed = False
 
     def test_work_that_was_cut_off_ends_as_it_would_have(self):
         self.unpack(self.fixture)
+        before = archived_objects()
         etcd = fixtures.new_etcd()
         self.addCleanup(etcd.kill)
         etcd.data.mkdir()
@@ -191,16 +195,17 @@ class Interrupted(FixtureCase):
             self.assertEqual(arrived[part], wanted[part], part)
 
         self.assert_every_folder_takes_mail()
-        if self.was_archive_claimed:
-            # As after any restore of etcd.
-            self.succeed("archive claim")
+        # Nothing tells these nodes from a copy of the cluster on which the upgrade is rehearsed.
+        refused = self.cluster.command("archive flush", seconds=300)
+        self.assertEqual((refused.returncode, "archive claim" in refused.stderr), (1, True), refused)
+        self.assertEqual(archived_objects(), before)
+        self.succeed("archive claim")
         self.succeed("archive flush")
         self.assert_copies_identical()
 
 
 class InterruptedAtLevel4(Interrupted):
     fixture = "658b3b48-interrupted"
-    was_archive_claimed = True
 
 
 class GoingBack(FixtureCase):

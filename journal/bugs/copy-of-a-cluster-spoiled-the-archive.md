@@ -21,5 +21,6 @@ Repair reads the description once a second.
 **Wrong guesses.** That etcd or the addresses could tell the two apart. Production changes both, and a copy may restore
 production's etcd.
 
-**Open.** The tester of the operator's tools showed that cost, with an upgrade from 509fc70 that was rehearsed on a copy. That release recorded the `peer_secret` nowhere, so the copy cannot know
-that it is one. Asking for `archive claim` would stop the archive of every cluster that upgrades, which is worse. Expected to fail: `a_copy_of_the_cluster_does_not_take_over_a_history_without_an_owner`.
+**Later.** The tester of the operator's tools rehearsed an upgrade from 509fc70 on a copy, which then labelled production's archive. The same held for 633bdd2: a node labelled
+the archive that its `known-archive` file named, and a copy has that file too. Now no node labels one by itself. That costs one `archive claim` in such an upgrade, and the nodes keep their log until then.
+`candor dev` still gives the order, since a copy of its folder has the coordinator's files, which no release can tell apart. `test_fixtures.Interrupted` shows the fix.

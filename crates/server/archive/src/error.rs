@@ -58,7 +58,7 @@ pub enum Mismatch {
     )]
     NotBegun,
     #[error(
-        "an earlier release wrote what is there, and no node's `known-archive` vouches for it. If \
+        "an earlier release wrote what is there, and nothing tells whose it is. If \
          it is this cluster's archive, and this is no copy of the cluster, run `candor archive claim`"
     )]
     Unlabelled,

@@ -148,9 +148,6 @@ impl Host {
         runtime.spawn(marks::keep_saving_marks(self.clone()));
         runtime.spawn(ownership::follow_record(self.clone(), history()));
         runtime.spawn(ownership::follow_secret(history()));
-        if unlabelled.is_some() {
-            runtime.spawn(ownership::upgrade(self.clone(), history()));
-        }
         Ok(())
     }
 

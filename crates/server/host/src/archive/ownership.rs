@@ -12,7 +12,6 @@ use crate::Host;
 const READ_RECORD_EVERY: Duration = Duration::from_secs(2);
 /// Until the coordinator has answered once.
 const READ_RECORD_AT_FIRST_EVERY: Duration = Duration::from_millis(200);
-const TRY_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 const NODE_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
@@ -150,13 +149,5 @@ pub(super) async fn follow_secret(history: History) {
     let mut ownership = history.watch_ownership();
     while history.follow_secret().await.is_err() {
         _ = tokio::time::timeout(READ_RECORD_EVERY, ownership.changed()).await;
-    }
-}
-
-/// Labels the archive that this node had under a release without labels. The uploaders report
-/// why that cannot be done.
-pub(super) async fn upgrade(host: Host, history: History) {
-    while (host.take_over_archive(&history, Takeover::Upgrade).await).is_err() {
-        tokio::time::sleep(TRY_UPGRADE_EVERY).await;
     }
 }
