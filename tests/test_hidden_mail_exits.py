@@ -53,7 +53,8 @@ class PuttingBack(SetAsideCase):
     def test_hidden_mail_that_only_a_set_aside_copy_has_is_counted_and_comes_back_once(self):
         self.start(databases=1, users=2, cache_mib=4)
         self.lose_and_force(lambda: migrate_and_hide(self))
-        self.assertIn("2 left out as deleted", self.succeed("database put-back", 0))
+        asked = self.cluster.command("database put-back", 0)
+        self.assertEqual((asked.returncode, "2 left out as undecided" in asked.stdout), (1, True), asked)
         for _ in range(2):
-            self.succeed("database put-back", 0, "--with-deleted")
+            self.succeed("database put-back", 0, "--with-undecided")
             self.assertEqual(mail_after_an_expunge(self.cluster), WANTED)

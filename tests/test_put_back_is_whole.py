@@ -79,16 +79,40 @@ class PutBack(SetAsideCase):
         self.succeed("database put-back", 0)
         self.assertEqual(self.mail_in("Work"), [copied, saved])
 
-    def assert_mail_from_junk_returns_after(self, *commands: str) -> None:
+    def assert_undecided(self, count: int, folder: str) -> None:
+        """Nothing is put into that folder, and the command asks."""
+        done = self.cluster.command("database put-back", 0, "--accept-differences")
+        self.assertEqual(done.returncode, 1, done.stdout)
+        self.assertRegex(done.stdout, f"{count} left out as undecided.*--with-undecided")
+        with contextlib.closing(self.cluster.living().imap(ANN)) as session:
+            self.assertEqual(session.ok(f'LIST "" {folder}').parsed("LIST"), [])
+
+    def assert_mail_from_junk_returns_after(self, *commands: str, undone: tuple[str, ...] = ()) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         saved = self.deliver(ANN, "saved", 3000)
         self.deliver(ANN, "other")
         self.do("CREATE Junk", "CREATE Kept", "SELECT INBOX", "MOVE 1 Junk")
         empty_inbox = ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
-        self.lose_and_force(lambda: self.do(*empty_inbox, "SELECT Junk", "MOVE 1 Kept"))
+        self.lose_and_force(lambda: self.do(*empty_inbox, "SELECT Junk", "MOVE 1 Kept", *undone))
         self.do(*empty_inbox, *commands)
-        self.cluster.command("database put-back", 0)
-        self.assertEqual(self.mail_in("Kept"), [saved])
+        done = self.cluster.command("database put-back", 0, "--accept-differences")
+        self.assertEqual((done.returncode, "as deleted" in done.stdout), (1, False), done.stdout)
+        self.succeed("database put-back", 0, "--accept-differences", "--with-undecided")
+        self.assertEqual((self.mail_in("Kept"), self.mail_in("INBOX")), ([saved], []))
+
+    def test_mail_that_had_been_saved_from_junk_returns_though_both_sides_deleted_junk(self) -> None:
+        self.assert_mail_from_junk_returns_after("DELETE Junk", undone=("SELECT INBOX", "DELETE Junk"))
+
+    def test_deleted_mail_that_looks_like_lost_mail_does_not_return_unasked(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.deliver(ANN, "copied long ago")
+        self.do("CREATE Old", "SELECT INBOX", "COPY 1 Old")
+        lost: list[bytes] = []
+        self.lose_and_force(lambda: lost.append(self.deliver(ANN, "lost", 3000)))
+        self.do("DELETE Old", "SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.assert_undecided(1, "Old")
+        self.assertEqual(self.mail_in("INBOX"), lost)
+        self.assertIn("Put back 0", self.succeed("database put-back", 0, "--without-undecided"))
 
     def test_mail_that_had_been_saved_from_junk_returns_though_junk_was_deleted(self) -> None:
         self.assert_mail_from_junk_returns_after("DELETE Junk")
@@ -112,6 +136,28 @@ class PutBack(SetAsideCase):
         expected += ['it has the folder "Empty"', 'whether "Work" is subscribed', 'it has no folder "Doomed"']
         self.assertCountEqual(named, [*expected, '"Before" is called "After"'])
         self.succeed("database put-back", 0, "--accept-differences")
+
+    def test_a_folder_that_a_migration_had_closed_gives_its_mail_and_holds_back_no_other(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        source, arrived, lost = self.folder / "source", mail.message("arrived"), []
+        for part in ("cur", ".Moving/cur"):
+            (source / part).mkdir(parents=True)
+
+        def work() -> None:
+            (source / ".Moving/cur/1.old:2,").write_bytes(arrived)
+            (source / ".Moving/dovecot-uidlist").write_text("3 V7 N2\n1 :1.old\n")
+            self.succeed("migrate", ANN, "--from", f"maildir:{source}")
+            (source / ".Moving/cur/2.old:2,").write_bytes(mail.message("too large", 2_000_000))
+            (source / ".Moving/dovecot-uidlist").write_text("3 V7 N3\n1 :1.old\n2 :2.old\n")
+            self.succeed("user quota", ANN, "1MiB")
+            self.assertEqual(self.cluster.command("migrate", ANN, "--from", f"maildir:{source}").returncode, 1)
+            with contextlib.closing(self.cluster.living().imap(ANN)) as session:
+                self.assertIn("UNAVAILABLE", session.run("EXAMINE Moving").text)
+            lost.append(self.deliver(ANN, "lost"))
+
+        self.lose_and_force(work)
+        self.succeed("database put-back", 0, "--accept-differences")
+        self.assertEqual((self.mail_in("INBOX"), self.mail_in("Moving")), (lost, [arrived]))
 
     def test_a_hole_in_the_copys_log_is_a_problem(self) -> None:
         self.start(databases=1, users=1, cache_mib=64).wait_healthy()

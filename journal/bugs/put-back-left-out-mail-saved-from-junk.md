@@ -6,6 +6,6 @@
 
 **Fix.** It covers both. A deleted Trash or Junk counts as doubt.
 
-**Cost.** More deleted mail returns. Places are still only counted, so if both sides have deleted that Junk, the message needs `--with-deleted`.
+**Cost.** More deleted mail returned, and a Junk that both sides had deleted was still missed. [A later fix](put-back-guessed.md) ended both.
 
 **Test.** `test_mail_that_had_been_saved_from_junk_returns_*`.

@@ -29,6 +29,16 @@ pub struct Arguments {
     // purpose. Give it with --user. Nothing was measured: journal/putting-mail-back.md.
     #[arg(long)]
     with_deleted: bool,
+    /// Also put back the messages of which nothing tells whether they were lost or deleted
+    // Loses nothing, but may return deleted mail. Off, since only the operator can weigh that. Give it
+    // unless such mail must stay away. Nothing was measured: journal/bugs/put-back-guessed.md.
+    #[arg(long)]
+    with_undecided: bool,
+    /// Leave those messages out, and exit with 0 all the same
+    // Returns no deleted mail, but may give up lost mail. Off for that reason. Give it once their
+    // user does not want them. Nothing was measured: journal/bugs/put-back-guessed.md.
+    #[arg(long, conflicts_with_all = ["with_undecided", "with_deleted"])]
+    without_undecided: bool,
     /// The account was added since, but for the same person
     // Fills an account that had to be made again. Off, since the address may have a new owner. Give
     // it once you know that it is one person. Nothing was measured: journal/putting-mail-back.md.
@@ -66,6 +76,8 @@ impl Arguments {
                 dry_run: self.dry_run,
                 with_deleted: self.with_deleted,
                 same_owner: self.same_owner,
+                with_undecided: (self.with_undecided || self.without_undecided)
+                    .then_some(self.with_undecided),
             };
             loop {
                 let report = client.run_chore_with(&path, &order).await;
@@ -116,6 +128,9 @@ fn describe(account: &AccountReport) -> String {
     let mut line = format!("  {}: {messages} ({bytes})", account.address);
     if account.deleted > 0 {
         line += &format!("; {} left out as deleted since", account.deleted);
+    }
+    if account.undecided > 0 {
+        line += &format!("; {} left out as undecided", account.undecided);
     }
     if account.failed > 0 {
         line += &format!("; {} could not be read", account.failed);

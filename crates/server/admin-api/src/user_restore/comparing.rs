@@ -12,7 +12,7 @@ use super::reader::{Inventory, Message, Places, Reader, unexpected};
 use super::{hidden, outbox};
 use crate::ApiError;
 
-const SAVE_DATES_LEVEL: u64 = 4;
+pub(super) const SAVE_DATES_LEVEL: u64 = 4;
 
 /// The account as it was, and as it is. Most messages have stayed in their places. Those are only
 /// noted as [`Inventory::shared`], unless one looks like a message that may have to be put back.

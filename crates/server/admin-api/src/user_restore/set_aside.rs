@@ -27,10 +27,14 @@ use super::reader::{Message, Reader, unexpected};
 use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
+use deleted::Verdict;
 use parting::Parting;
 use undone::Sides;
 
 pub(crate) use open_copy::OpenCopy;
+
+const UNDECIDED: &str = "nothing tells whether the undecided messages were lost or deleted. \
+    Give --with-undecided to put them back, or --without-undecided to give them up";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SetAsideCopy {
@@ -60,6 +64,9 @@ pub struct PutBack {
     /// The operator vouches that an account which was added since is the same person's.
     #[serde(default)]
     pub same_owner: bool,
+    /// Whether to put back the messages that may be lost or deleted. Without it they are a problem.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_undecided: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +87,9 @@ pub struct AccountReport {
     pub bytes: u64,
     /// Left out for want of `with_deleted`.
     pub deleted: u64,
+    /// Left out, though nothing tells whether they were lost or deleted.
+    #[serde(default)]
+    pub undecided: u64,
     pub failed: u64,
     /// The first, if there were several.
     pub problem: Option<String>,
@@ -92,6 +102,18 @@ pub struct AccountReport {
 }
 
 impl AccountReport {
+    /// Whether the order puts such a message back. If not, it is counted as left out.
+    fn takes(&mut self, order: &PutBack, verdict: Verdict) -> bool {
+        match verdict {
+            Verdict::Deleted if !order.with_deleted => self.deleted += 1,
+            Verdict::Undecided if !order.with_deleted && order.with_undecided != Some(true) => {
+                self.undecided += 1;
+            }
+            _ => return true,
+        }
+        false
+    }
+
     /// A message that cannot be read must not hold back the others.
     async fn count(
         &mut self,
@@ -168,6 +190,7 @@ pub(crate) async fn run(
             messages: 0,
             bytes: 0,
             deleted: 0,
+            undecided: 0,
             failed: 0,
             problem: None,
             scripts: Vec::new(),
@@ -176,8 +199,14 @@ pub(crate) async fn run(
         if let Err(error) = put_back_account(&admin, &mut copy, &order, &mut report).await {
             report.problem = Some(error.to_string());
         }
+        if report.undecided > 0 && order.with_undecided.is_none() {
+            report.problem.get_or_insert(UNDECIDED.to_owned());
+        }
         let has_lines = !(report.scripts.is_empty() && report.differences.is_empty());
-        if has_lines || report.messages + report.deleted > 0 || report.problem.is_some() {
+        if has_lines
+            || report.messages + report.deleted + report.undecided > 0
+            || report.problem.is_some()
+        {
             accounts.push(report);
         }
     }
@@ -249,9 +278,16 @@ async fn put_back_account(
     };
     let homes = homes(&old, &present, as_it_is_now);
     let mut gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
-    if !order.with_deleted {
-        report.deleted =
-            deleted::take_out((&mut then, &old), &present, &parting, &mut gone).await?;
+    if !order.with_deleted && !is_made_anew {
+        let (old, present, parting, homes) = (&old, &present, &parting, &homes);
+        let sides = Sides {
+            old,
+            present,
+            parting,
+            homes,
+        };
+        let mut verdicts = deleted::judge(&mut then, &sides, &gone).await?.into_iter();
+        gone.retain(|_| verdicts.next().is_some_and(|it| report.takes(order, it)));
     }
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
@@ -318,16 +354,14 @@ async fn put_back_account(
                 let service = Some(&service).filter(|_| !order.dry_run);
                 scripts = settings::put_back_scripts(service, (&mut then, &mut now), report).await;
             }
+            // Nothing records that an operator has destroyed it.
             AccountPart::HiddenMail => {
                 for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
                     if gone.is_kept_by_hold() {
                         held.push(gone);
-                    } else if order.with_deleted || is_made_anew {
+                    } else if is_made_anew || report.takes(order, Verdict::Undecided) {
                         let saving = gone.put_back(&service, &budget, user, &mut then);
                         report.count(order, &gone.message, saving).await?;
-                    } else {
-                        // It was deleted at the source, and an operator may have destroyed it.
-                        report.deleted += 1;
                     }
                 }
             }

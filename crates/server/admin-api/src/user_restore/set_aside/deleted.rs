@@ -1,63 +1,92 @@
-//! Which of the messages that only a set-aside copy has were deleted in the database.
+//! Why the database lacks a message that a set-aside copy has. The first row that fits decides.
 //!
-//! | in the copy, the message | it counts as |
+//! | the message | verdict |
 //! |---|---|
-//! | is in a place that both sides had | deleted |
-//! | is older than the parting, in a folder that the database has deleted since | deleted |
-//! | is older than the parting, and was moved from a place that the database has emptied too | deleted |
-//! | is either of those two, but may have come from Trash or Junk, where its user did not want it | lost |
-//! | was copied, or is in any doubt | lost |
+//! | is in a place that both sides had | deleted, but undecided if that folder expires only in the database |
+//! | has no record to tell when it was stored | undecided |
+//! | was stored after the parting | lost |
+//! | cannot have been in a place that the database has emptied, other than Trash or Junk | lost: it was copied, or saved from there |
+//! | is in the copy only once, and cannot have been saved from Trash or Junk | deleted |
+//! | is any other | undecided |
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, FolderId, Query, Uid};
+use candor_mail::{Answer, FolderId, IdsGiven, Query, Uid};
 
-use super::parting::Parting;
+use super::undone::Sides;
 use crate::ApiError;
 use crate::user_restore::comparing::outline;
 use crate::user_restore::folders::expiring;
 use crate::user_restore::reader::{Inventory, Message, Places, Reader, unexpected};
 
-/// Takes them out of `gone`, and returns how many they are.
-pub(super) async fn take_out(
-    (then, old): (&mut Reader<'_>, &Inventory),
-    present: &Inventory,
-    parting: &Parting,
-    gone: &mut Vec<&Message>,
-) -> Result<u64, ApiError> {
-    let all = gone.len();
-    gone.retain(|it| !parting.was_shared(it));
-    let older = older_and_uncopied((then, old), parting, gone).await?;
-    let both_emptied = match older.is_empty() {
-        true => None,
-        false => places_that_both_emptied((then, old), present, parting).await?,
-    };
-    let Some(both_emptied) = both_emptied else {
-        return Ok((all - gone.len()) as u64);
-    };
-    let present_ids = BTreeSet::from_iter(present.folders.iter().map(|it| it.id.0));
-    let is_folder_deleted = |place: &(u32, Uid)| {
-        !present_ids.contains(&place.0) && parting.was_common(FolderId(place.0)) == Some(true)
-    };
-    let (mut deleted, moved): (BTreeSet<_>, BTreeSet<_>) =
-        older.into_iter().partition(is_folder_deleted);
-    if both_emptied >= moved.len() as u64 {
-        deleted.extend(moved);
-    }
-    gone.retain(|it| !deleted.contains(&(it.folder.0, it.uid)));
-    Ok((all - gone.len()) as u64)
+#[derive(Clone, Copy)]
+pub(super) enum Verdict {
+    Lost,
+    Deleted,
+    Undecided,
 }
 
-/// The places of those that were stored before the parting, and that the copy has only once.
-async fn older_and_uncopied(
-    (then, old): (&mut Reader<'_>, &Inventory),
-    parting: &Parting,
+/// The kinds of places from which the copy may have moved a message that the database has removed since.
+#[derive(Default)]
+struct Origins {
+    ordinary: bool,
+    trash_or_junk: bool,
+}
+
+/// One verdict for each of `gone`.
+pub(super) async fn judge(
+    then: &mut Reader<'_>,
+    sides: &Sides<'_>,
     gone: &[&Message],
-) -> Result<Vec<(u32, Uid)>, ApiError> {
-    let Some(common) = parting.common_ids else {
-        return Ok(Vec::new());
+) -> Result<Vec<Verdict>, ApiError> {
+    let (old, parting) = (sides.old, sides.parting);
+    let is_shared = |it: &Message| parting.has_save_dates && parting.was_shared(it);
+    let unshared = Vec::from_iter(gone.iter().copied().filter(|it| !is_shared(it)));
+    let (mut older, mut origins) = (BTreeMap::new(), Origins::default());
+    if let Some(common) = parting.common_ids {
+        older = older_places((&mut *then, old), common, &unshared).await?;
+        if !older.is_empty() {
+            origins = Origins::find(then, sides, common).await;
+        }
+    }
+    let (expired_then, expires_now) = (expiring(old), expiring(sides.present));
+    let present_ids = folder_ids(sides.present);
+    let verdict = |message: &&Message| {
+        let folder = message.folder.0;
+        let is_wanted = !expired_then.contains_key(&folder);
+        if is_shared(message) {
+            return match is_wanted && expires_now.contains_key(&folder) {
+                true => Verdict::Undecided,
+                false => Verdict::Deleted,
+            };
+        }
+        if parting.common_ids.is_none() {
+            return Verdict::Undecided;
+        }
+        let Some(&places) = older.get(&(folder, message.uid)) else {
+            return Verdict::Lost;
+        };
+        let is_folder_deleted =
+            !present_ids.contains(&folder) && parting.was_common(message.folder) == Some(true);
+        let may_be_deleted =
+            is_folder_deleted || origins.ordinary || (origins.trash_or_junk && !is_wanted);
+        let may_be_lost = places > 1 || (origins.trash_or_junk && is_wanted);
+        match (may_be_deleted, may_be_lost) {
+            (false, _) => Verdict::Lost,
+            (true, false) => Verdict::Deleted,
+            (true, true) => Verdict::Undecided,
+        }
     };
-    let outlines = BTreeSet::from_iter(gone.iter().map(|it| outline(it)));
+    Ok(gone.iter().map(verdict).collect())
+}
+
+/// For each of `messages` that was stored before the parting, in how many places the copy has it.
+async fn older_places(
+    (then, old): (&mut Reader<'_>, &Inventory),
+    common: IdsGiven,
+    messages: &[&Message],
+) -> Result<BTreeMap<(u32, Uid), usize>, ApiError> {
+    let outlines = BTreeSet::from_iter(messages.iter().map(|it| outline(it)));
     let mut alike = Places::new();
     for it in old
         .messages
@@ -82,51 +111,61 @@ async fn older_and_uncopied(
             unread.remove_range(..next.map_or(u32::MAX, |it| it.0));
         }
     }
-    let gone = BTreeSet::from_iter(gone.iter().map(|it| (it.folder.0, it.uid)));
-    let single = places
+    Ok(places
         .range(..=common.last_stored)
-        .filter(|it| it.1.len() == 1);
-    Ok(single
-        .map(|it| it.1[0])
-        .filter(|it| gone.contains(it))
+        .flat_map(|(_, all)| all.iter().map(|&place| (place, all.len())))
         .collect())
 }
 
-/// How many old places the copy has emptied since the parting, and the database too. A moved message
-/// that is gone must have come from one. `None` if any is in Trash or Junk, or cannot be told.
-async fn places_that_both_emptied(
-    (then, old): (&mut Reader<'_>, &Inventory),
-    present: &Inventory,
-    parting: &Parting,
-) -> Result<Option<u64>, ApiError> {
-    let (mut count, mut unwanted) = (0, expiring(old));
-    let is_deleted = |&id: &u32| {
-        present.folders.iter().all(|it| it.id.0 != id)
-            && parting.was_common(FolderId(id)) != Some(false)
-    };
-    if unwanted.keys().any(is_deleted) {
-        return Ok(None);
-    }
-    unwanted.extend(expiring(present));
-    for (&id, first_own) in parting.first_own_uids.iter().filter(|it| *it.1 > Uid(1)) {
-        let Some(&after) = parting.last_common_changes.get(&id) else {
-            return Ok(None);
+impl Origins {
+    async fn find(then: &mut Reader<'_>, sides: &Sides<'_>, common: IdsGiven) -> Self {
+        let mut ids = &folder_ids(sides.old) | &folder_ids(sides.present);
+        ids.retain(|&it| it <= common.last_folder.0);
+        // Ids count up from INBOX's. One that neither side has may be of any folder that both have deleted.
+        let given = ids.first().map(|inbox| common.last_folder.0 - inbox);
+        let has_unknown_folder = given.is_none_or(|it| it as usize >= ids.len());
+        let mut origins = Self {
+            ordinary: has_unknown_folder,
+            trash_or_junk: has_unknown_folder,
         };
-        let folder = FolderId(id);
-        let mut emptied = match then.ask(Query::Expunges { folder, after }).await {
-            Ok(Answer::Expunges(Some(uids))) => uids,
-            // The record is too short or damaged, or a migration had closed the folder.
-            _ => return Ok(None),
-        };
-        emptied.remove_range(first_own.0..);
-        match emptied
-            .iter()
-            .filter(|&it| !present.messages.contains_key(&(id, Uid(it))))
-            .count()
-        {
-            1.. if unwanted.contains_key(&id) => return Ok(None),
-            both => count += both as u64,
+        let (expired_then, expires_now) = (expiring(sides.old), expiring(sides.present));
+        let (old_ids, present_ids) = (folder_ids(sides.old), folder_ids(sides.present));
+        for id in ids {
+            if may_both_have_emptied_a_place(then, sides, id).await {
+                for (folders, expiring) in [(&old_ids, &expired_then), (&present_ids, &expires_now)]
+                {
+                    origins.trash_or_junk |= expiring.contains_key(&id);
+                    origins.ordinary |= folders.contains(&id) && !expiring.contains_key(&id);
+                }
+            }
         }
+        origins
     }
-    Ok(Some(count))
+}
+
+async fn may_both_have_emptied_a_place(then: &mut Reader<'_>, sides: &Sides<'_>, id: u32) -> bool {
+    let first_own = sides.parting.first_own_uids.get(&id);
+    let was_never_used =
+        |side: &Inventory| (side.folders.iter()).any(|it| it.id.0 == id && it.uid_next == Uid(1));
+    if was_never_used(sides.old) || was_never_used(sides.present) {
+        return false;
+    }
+    if sides.parting.recorded.contains(&id) && first_own == Some(&Uid(1)) {
+        return false;
+    }
+    let Some((first_own, &after)) = first_own.zip(sides.parting.last_common_changes.get(&id))
+    else {
+        return true;
+    };
+    let folder = FolderId(id);
+    match then.ask(Query::Expunges { folder, after }).await {
+        Ok(Answer::Expunges(Some(emptied))) => (emptied.iter().map(Uid))
+            .any(|it| it < *first_own && !sides.present.messages.contains_key(&(id, it))),
+        // The record is too short or damaged, or a migration had closed the folder.
+        _ => true,
+    }
+}
+
+fn folder_ids(side: &Inventory) -> BTreeSet<u32> {
+    side.folders.iter().map(|it| it.id.0).collect()
 }

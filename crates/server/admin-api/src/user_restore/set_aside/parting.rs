@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_mail::{Answer, FolderId, IdsGiven, ModSeq, Query, UID_HISTORY_LEVEL, Uid, UidSet};
 
 use crate::ApiError;
-use crate::user_restore::comparing::is_in;
+use crate::user_restore::comparing::{SAVE_DATES_LEVEL, is_in};
 use crate::user_restore::reader::{Inventory, Message, Reader, unexpected};
 
 /// Whatever cannot be told is absent.
@@ -13,6 +13,10 @@ use crate::user_restore::reader::{Inventory, Message, Reader, unexpected};
 pub(super) struct Parting {
     /// By folder, the lowest UID that only one side may have given out.
     pub first_own_uids: BTreeMap<u32, Uid>,
+    /// The folders whose records gave that UID. For the others it follows from the messages that look alike.
+    pub recorded: BTreeSet<u32>,
+    /// Without them, a move that both sides made can look like a message that both have had all along.
+    pub has_save_dates: bool,
     /// By folder.
     pub last_common_changes: BTreeMap<u32, ModSeq>,
     pub common_ids: Option<IdsGiven>,
@@ -24,10 +28,9 @@ impl Parting {
         (now, present): (&mut Reader<'_>, &Inventory),
     ) -> Result<Self, ApiError> {
         let mut parting = Self::default();
-        let has_records = matches!(
-            then.ask(Query::Level).await?,
-            Answer::Level(UID_HISTORY_LEVEL..)
-        );
+        let level = then.ask(Query::Level).await?;
+        let has_records = matches!(level, Answer::Level(UID_HISTORY_LEVEL..));
+        parting.has_save_dates = matches!(level, Answer::Level(SAVE_DATES_LEVEL..));
         if has_records
             && then.timeline().await? != now.timeline().await?
             && let Answer::IdsGiven(ours) = then.ask(Query::IdsGiven).await?
@@ -46,6 +49,7 @@ impl Parting {
                 false => None,
             };
             let (uid, modseq) = recorded.filter(|it| it.0 <= first_unlike).unzip();
+            parting.recorded.extend(uid.map(|_| folder.0));
             let uid = uid.or(alike.max().map(Uid));
             (parting.first_own_uids).extend(uid.map(|it| (folder.0, it)));
             (parting.last_common_changes).extend(modseq.flatten().map(|it| (folder.0, it)));
