@@ -1,7 +1,6 @@
 """A rename writes to two databases, and a forcing may undo one of them."""
 
 import shutil
-import unittest
 
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
@@ -10,16 +9,21 @@ from harness.system import in_parallel, wait_until
 
 
 class Forced(AccountSteps, ClusterCase):
-    # Known issue: only the account's own database still knows of the name.
-    @unittest.expectedFailure
     def test_no_second_account_gets_a_name_whose_record_a_forcing_undid(self) -> None:
-        names = self.list_after_adding_the_undone_name()
-        self.assertEqual(len(names), len(set(names)))
+        name = self.undo_the_name()
+        self.order("database confirm-accounts", 0)
+        self.assertEqual(self.login_result(name), "OK")
+        self.assert_taken(name)
 
-    def test_the_list_of_accounts_ends_all_the_same(self) -> None:
-        self.assertEqual(len(set(self.list_after_adding_the_undone_name())), 7)
+    def test_nor_before_the_accounts_are_confirmed(self) -> None:
+        self.assert_taken(self.undo_the_name())
 
-    def list_after_adding_the_undone_name(self) -> list[str]:
+    def assert_taken(self, name: str) -> None:
+        self.assertIn("exists", self.refusal("user add", name, "--password", "another"))
+        names = self.order("user list").split()
+        self.assertEqual((len(names), len(set(names))), (7, 7))
+
+    def undo_the_name(self) -> str:
         cluster = self.start(databases=2, users=8)
         cluster.wait_healthy()
         users = {cluster.database_of(it): it for it in map(address, range(8))}
@@ -43,6 +47,4 @@ class Forced(AccountSteps, ClusterCase):
         wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
         self.order("database force-activate", 0, "--accept-data-loss")
         cluster.wait_healthy()
-        self.order("database confirm-accounts", 0)
-        cluster.command("user add", name, "--password", "another")
-        return self.order("user list").split()
+        return name

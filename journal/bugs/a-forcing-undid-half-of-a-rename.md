@@ -1,16 +1,17 @@
-# A forcing can undo half of a rename (open)
+# A forcing undid half of a rename
 
 **Found by** the tester of upgrades, by reading. The developer showed it.
 
-**How it shows.** An account's new name lies in another database, and a forcing undoes only that record. Neither name logs in, and `confirm-accounts` says nothing of it.
-If the operator adds an account of that name, rather than repeat the rename as the manual says, `user list` shows the name twice. The first account keeps its mail, and a rename by its first address mends it.
+**How it showed.** An account's new name lay in another database, and a forcing undid only that record. Neither name logged in, and `user add` made a second account of that name.
+`user list` then never ended, since it went on after the last *name* of each page. It now goes by the page's `next`.
 
-**Cause.** Only the account's own database still knows of the name.
+**Cause.** Only the account's own database still knew of the name.
 
-**Fixed beside it.** `user list` then never ended. It went on after the last *name* of each page, which led to the other account. It now goes by the page's `next`, which is a first address
-(`test_the_list_of_accounts_ends_all_the_same`).
+**Fix.** Before a database in doubt gives an address away or is confirmed, the node reads every directory, and puts back each name that lacks its record.
+One reading serves all databases until a timeline changes. A cluster that has never had a rename skips it.
 
-**No fix was built** for the rest. Looking for such accounts at `confirm-accounts` would read the directory of every database, for each database that is confirmed.
-A note of each rename in etcd, as lockouts have, would let that command put the name back.
+**Not chosen.** A note of each rename in etcd would be bounded, and would not outlast a restore.
 
-**Test.** `test_no_second_account_gets_a_name_whose_record_a_forcing_undid` is expected to fail.
+**Cost.** In a cluster that has had a rename, those commands need every database to answer. The first rename needs etcd.
+
+**Tests.** `test_half_undone_rename`.

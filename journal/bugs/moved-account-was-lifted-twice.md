@@ -21,7 +21,7 @@ and `test_a_restore_to_before_a_growth_outranks_forcings_on_both_sides_of_it`. T
 What is remembered of a moved address now has its last value, and the next account goes on from there:
 `an_address_that_is_added_again_at_its_target_stays_below_a_later_restore_of_its_source`.
 
-**What no record can tell.** In two cases the value is lower, though different.
+**Two more cases** needed [a mark outside the database](../validity-marks.md). `upgrade finish` leaves one for the first, and `database grow` for the second (`test_an_account_that_was_added_after_a_growth_is_higher_when_it_is_added_again`).
 
 - The account moved before level 4. Apps may have seen its double lift, and a state from before the move knows nothing of that.
 - The address was first added at the target, a restore goes back to before it existed, and an operator adds it anew. The restored state has never heard of it,

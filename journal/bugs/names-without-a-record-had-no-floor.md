@@ -12,9 +12,14 @@ Accounts that went through the same restore are most often above that, and keep 
 
 **Cost.** A rename to an address of such a database renumbers the folders that are below the floor, even if nobody has had the name. Apps download those again.
 
-**What is left.** An account from before the upgrade that is *renamed* to a name which 0.3.0 freed keeps its values. Freeing one name left the same bytes as freeing another, so no design can tell which it was.
-Only renumbering at every rename in every upgraded cluster would be safe, and that breaks the promise that a rename keeps them. An operator who knows the name adds and deletes an account there first, which gives it a floor.
-The same holds for a name whose account every disk has forgotten.
+**Two cases were left at first,** since their fix costs downloads. Freeing one name under 0.3.0 left the same bytes as freeing another, and so does an account that every disk forgets. So every name must count as used.
 
-**Tests.** `a_name_whose_account_a_forcing_undid_has_a_floor`, `a_new_account_is_above_one_of_another_database_that_gave_up_its_name_at_level_4`.
-`a_name_that_may_have_been_freed_at_level_4_has_a_floor` is expected to fail.
+- `upgrade finish` looks for accounts that were renamed twice or deleted, and [marks](../validity-marks.md) their highest value. That is then the floor of every name, and new accounts begin above it.
+- In a database that has ever skipped UIDs, every name's floor is the count for new accounts, with its skips.
+
+In such clusters a rename renumbers the folders of an older account.
+
+**What no design can avoid.** See [forgotten folders](forgotten-folders-ids-came-again.md) for over 128 of those.
+
+**Tests.** `a_name_whose_account_a_forcing_undid_has_a_floor`, `a_new_account_is_above_one_of_another_database_that_gave_up_its_name_at_level_4`,
+`a_name_that_may_have_been_freed_at_level_4_has_a_floor`, `a_name_whose_account_every_disk_forgot_has_a_floor`, `test_validity_marks.Upgraded`.

@@ -11,5 +11,5 @@ So did any rename of an old folder after 128 deletions and renames. **Found** by
 
 **Cost.** About 20 bytes a name, so up to some ten pages an account. A deletion or rename writes one more key for each folder.
 
-**What remains.** Beyond 4,096 names it is as before (`a_folder_keeps_its_validity_however_many_other_names_were_used`, expected to fail). A client can use names without end, and no record of bounded size tells them all from unused ones.
-It must then err towards a download, since a value that falls can hide mail.
+**Beyond 4,096 names** each now gets its key too, from level 5 on (`a_folder_keeps_its_validity_however_many_other_names_were_used`). A client can use names without end, so the quota bounds them, at 16,384 names for each MiB.
+Past that, and on a full disk, names share keys. That errs towards a download, since a value that falls can hide mail.

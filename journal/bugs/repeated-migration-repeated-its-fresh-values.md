@@ -13,16 +13,14 @@ as other folders had in the timeline that was given up.
 
 **Test.** `a_migration_that_is_repeated_after_each_forcing_gets_higher_values_each_time`.
 
-## Values that still fall
+## Values that fell
 
-Until the migration is repeated, such an account shows a lower, different value. So do [two cases across an upgrade](restore-across-the-upgrade-lowered-a-uidvalidity.md) and [two across a growth](moved-account-was-lifted-twice.md).
-Two restores of one state are also only one value apart for every 8 s between them, so a folder that was made in the first can be above the second's. These options were worked through, and none was built.
+Until the migration was repeated, such an account showed a lower, different value. So did [two cases across an upgrade](restore-across-the-upgrade-lowered-a-uidvalidity.md) and [two across a growth](moved-account-was-lifted-twice.md).
+The developer found a plainer case while fixing those: a folder with a low migrated value is deleted and made again, and a restore brings the first one back.
 
-| Option | Fault |
-|---|---|
-| One highest value for each database, in the archive or etcd | Every account must then be raised by the distance to it. One source with 3.2 billion would add 1.4 billion to all, and its own folders would wrap around and fall |
-| A highest value for each address, in etcd | A restore makes a new cluster without that etcd, and a forcing may follow its loss |
-| A restore reads the archive's latest state too, and raises each account that was higher there | It doubles each restore, and needs the part of the archive that the operator is going back from. It misses what was never uploaded, and every forcing |
-| Each restore begins a whole timeline above the last | There are about 500, and each rehearsal would use one |
+**Fix.** [A mark outside the database](../validity-marks.md). We had rejected that, since shifting every account up to it wraps some around. Renumbering does not.
 
-Where the only record of the higher value is what the operator gives up, no design can know it. `a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it` is expected to fail.
+Two restores of one state were also only one value apart for every 8 s between them, so a folder that was made in the first could be above the second's.
+A restore now begins 65,536 values above the last one that the archive has reserved. That uses up six days' worth of epochs each time, so it stops 512 restores ahead of the clock. It also covers a clock that went back.
+
+**Tests.** `test_validity_marks`, `a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it`.

@@ -23,7 +23,7 @@ inherit this, or they would fall below a predecessor that a restore had brought 
 **Tests.** `restores_to_either_side_of_the_upgrade_raise_the_uid_validity` and
 `restores_to_either_side_of_an_old_accounts_deletion_raise_the_uid_validity`. Both failed before.
 
-**What remains.** In these cases the value is lower, though different. A state from before the finish has no record that could tell.
+**Two more cases** needed [a mark outside the database](../validity-marks.md), which the finish now leaves. Their tests are `the_upgrades_mark_covers_a_clock_that_was_decades_ahead` and `any_mark_raises_an_account_above_a_predecessor_of_level_1`.
 
 - An account that a clock over eight years ahead added goes back to before the finish. The bound was 48 days.
 - An address was deleted and added again before the finish. One restore shows its old account, and a later one the new.

@@ -19,4 +19,4 @@ Names beyond the first 4,096 now share 16,384 keys, by their hash. After 200 suc
 A client can use names without end, and a record of bounded size can't tell every set of used names from every other. So it must sometimes raise a value without need, or sometimes let one fall.
 
 **Tests.** `a_rename_onto_a_name_that_had_a_very_high_validity_raises_it`, `very_high_values_rise_and_none_comes_again_in_the_next_account`,
-`a_folder_keeps_its_validity_after_more_names_were_used_than_have_keys`. `a_folder_keeps_its_validity_however_many_other_names_were_used` is expected to fail.
+`a_folder_keeps_its_validity_after_more_names_were_used_than_have_keys`. Names now share keys only [beyond the quota](rename-raised-a-uidvalidity-needlessly.md).

@@ -57,6 +57,7 @@ impl PlanOptions {
             at_unix_ms: self.at,
             bounds: history.bounds(),
             accept_data_loss: self.accept_data_loss,
+            validities: growth.members.validities,
             added_databases: growth.members.added_databases,
             has_had_holds: growth.members.has_had_holds,
             left_empty: growth.empty,

@@ -80,6 +80,7 @@ pub async fn plan(
     let members = Membership {
         added_databases,
         has_had_holds: history.has_had_holds().await?,
+        validities: candor_cluster::ValidityMarks::after_restore(&history.validity_notes().await?),
         ..Membership::default()
     };
     layout.added.learn(&members.added_databases);

@@ -81,6 +81,14 @@ pub trait MailService: Clone + Send + Sync + 'static {
         async { Ok(()) }
     }
 
+    /// Before a login. Raises the account's UIDVALIDITYs above any that a forcing or a restore has undone.
+    fn raise_validities(
+        &self,
+        _account: &Address,
+    ) -> impl Future<Output = Result<(), Refusal>> + Send {
+        async { Ok(()) }
+    }
+
     /// One whose [`Self::call`] waits behind others' long changes only while `patience` lasts.
     fn with_patience(&self, _patience: Patience) -> Self {
         self.clone()

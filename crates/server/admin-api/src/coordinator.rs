@@ -45,6 +45,9 @@ pub(super) async fn vouch(State(admin): Shared, body: Bytes) -> Result<Json<Vouc
     let mut untold = held_up(host).await;
     let databases = |copies: &[HeldUp]| BTreeSet::from_iter(copies.iter().map(|it| it.0));
     let waiting = databases(&untold);
+    if accept_data_loss && !untold.is_empty() {
+        admin.give_up_marked_validities().await?;
+    }
     while accept_data_loss && !untold.is_empty() && started.elapsed() < TELL_TIMEOUT {
         (untold.iter()).for_each(|&(id, node, watch)| host.vouch_for_watch(node, id, watch));
         tokio::time::sleep(TELL_EVERY).await;

@@ -142,6 +142,8 @@ pub(super) async fn confirm(
     if !host.are_accounts_in_doubt(database).await? {
         return Ok(StatusCode::NO_CONTENT);
     }
+    admin.put_names_back(database).await?;
+    admin.raise_all_validities(database).await?;
     let undone = host.all_undone_safeguards(database).await?;
     for note in undone.all_notes() {
         make_up_for(&admin, database, &undone, note).await?;

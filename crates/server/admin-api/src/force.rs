@@ -80,6 +80,7 @@ pub(super) async fn run(
         admin
             .keep_orders_through_forcing(database, &report.loss)
             .await?;
+        admin.give_up_marked_validities().await?;
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
     }
     Ok(Json(report))

@@ -114,6 +114,9 @@ async fn account_of(admin: &Admin, entry: Entry<'_>) -> (Address, Result<Account
 
 async fn fill(admin: &Admin, database: DatabaseId, accounts: &[(Address, Account)]) -> Imported {
     let mut imported = Imported::default();
+    if admin.put_names_back(database).await.is_err() {
+        return imported;
+    }
     while let rest @ [_, ..] = &accounts[imported.settled()..] {
         if create_some(admin, database, rest, &mut imported)
             .await

@@ -50,6 +50,7 @@ pub mod upgrade;
 pub mod user_list;
 pub mod user_restore;
 pub mod users;
+mod validity_marks;
 pub mod words;
 
 use std::sync::Arc;
@@ -85,6 +86,7 @@ pub struct Admin {
     pub certificates: Certificates,
     pub readings: old_copies::Readings,
     pub events: events::Events,
+    pub lost_names: names::lost::LostNames,
     pub master_users: Vec<candor_mail::Address>,
     pub has_cleartext_links: bool,
     pub last_recheck: tokens::LastRecheck,

@@ -4,7 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, HeaderMap, StatusCode};
-use candor_mail::{Answer, Change, Operation, Query, Refusal, Step, Uses};
+use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::routes::TransferCall;
-use super::{ApiError, Shared};
+use super::{Admin, ApiError, Shared};
 
 /// The bodies are the nodes' own calls and answers, so the command must be of the node's release.
 pub const MEDIA_TYPE: &str = concat!("application/vnd.candor.call.", env!("CARGO_PKG_VERSION"));
@@ -56,7 +56,11 @@ pub(super) async fn call(
         notes.insert(kind);
     }
     let name = address.parse()?;
-    let mut answer = admin.service.ask(&name, operation.clone()).await;
+    let mut answer = match keep_validities_rising(&admin, &name, &operation).await {
+        Ok(()) => admin.service.ask(&name, operation.clone()).await,
+        Err(ApiError::Refused(refusal)) => Err(refusal),
+        Err(error) => return Err(error),
+    };
     // These are the answers at an account's new name.
     if let Err(Refusal::NoSuchAccount) | Ok(Answer::Quarantined(false)) = answer {
         answer = match admin.first_address(&name).await {
@@ -67,6 +71,36 @@ pub(super) async fn call(
     }
     let answer = postcard::to_stdvec(&answer).expect("an answer can be encoded");
     Ok((notes, answer))
+}
+
+/// Before a transfer lists an account's folders, or gives one a UIDVALIDITY.
+async fn keep_validities_rising(
+    admin: &Admin,
+    name: &Address,
+    operation: &Operation,
+) -> Result<(), ApiError> {
+    let source = match operation {
+        Operation::Query(Query::Names { .. }) => None,
+        Operation::Change(Change::Transfer {
+            step: Step::Begin { uid_validity, .. },
+            ..
+        }) => Some(*uid_validity),
+        _ => return Ok(()),
+    };
+    if admin.host().level() < candor_mail::VALIDITY_MARKS_LEVEL {
+        return Ok(());
+    }
+    let Some(account) = admin.meaning(name).await?.into_account() else {
+        return Ok(());
+    };
+    admin
+        .host()
+        .raise_validities(&account.first_address)
+        .await?;
+    match source {
+        Some(validity) => admin.mark_migration(&account.first_address, validity).await,
+        None => Ok(()),
+    }
 }
 
 /// `None` unless a transfer may make this call. Otherwise its kind, and the level that it needs.

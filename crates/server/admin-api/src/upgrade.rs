@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
-use candor_mail::{Answer, Change, Operation, Query};
+use candor_mail::{Answer, Change, Operation, Query, VALIDITY_MARKS_LEVEL};
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,13 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
     let finish = |orders: &mut Orders| {
         raise(orders).map(|()| crate::tokens::seal_older_tokens(&admin, orders))
     };
+    let mut trial = admin.coordinator.orders().await?;
+    let before = admin.host().level().max(trial.levels.cluster);
+    raise(&mut trial)?;
+    if before < VALIDITY_MARKS_LEVEL && level >= VALIDITY_MARKS_LEVEL {
+        admin.mark_upgrade_from(before).await?;
+        admin.start_accounts_above_freed_names().await?;
+    }
     admin.coordinator.change_orders(finish).await?;
     ask_all(&admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(&admin, level)).await;

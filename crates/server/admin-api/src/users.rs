@@ -118,6 +118,7 @@ impl Admin {
             quota_bytes,
         };
         let create = Change::CreateAccounts(vec![(address.clone(), account)]);
+        self.put_name_back(address).await?;
         while self.change(address, create.clone()).await? == Answer::Created(0) {
             self.vacate(address).await?;
         }

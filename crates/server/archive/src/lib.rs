@@ -24,6 +24,7 @@ mod timeline;
 mod twins;
 mod unlabelled;
 mod upload;
+mod validity_notes;
 
 pub use bucket::{Bucket, Traffic};
 pub use completeness::{CompletenessMark, Saved};

@@ -12,6 +12,7 @@ mod membership;
 pub mod requester;
 mod storage_secret;
 mod ticks;
+mod validity_marks;
 
 pub use added_databases::{AddedDatabase, AddedDatabases};
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
@@ -36,6 +37,7 @@ pub use membership::{DefaultFoldersOrder, OrderedFolder};
 pub use membership::{ExpiryOrder, Member, Membership, NamedToken, TokenHash};
 pub use storage_secret::StorageSecret;
 pub use ticks::sleep_aligned;
+pub use validity_marks::ValidityMarks;
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {

@@ -52,6 +52,9 @@ pub struct Membership {
     /// The highest timeline that accounts have left for a lower one. Every forcing goes above it. Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highest_source_timeline: Option<Epoch>,
+    /// Level 5.
+    #[serde(skip_serializing_if = "crate::ValidityMarks::is_empty")]
+    pub validities: crate::ValidityMarks,
     /// Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub default_folders: Option<DefaultFoldersOrder>,
@@ -152,6 +155,7 @@ impl Membership {
             self.default_folders.clone_from(&other.default_folders);
             has_later_order = true;
         }
+        has_later_order |= self.validities.merge(other.validities);
         let has_higher_source = other.highest_source_timeline > self.highest_source_timeline;
         if has_higher_source {
             self.highest_source_timeline = other.highest_source_timeline;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use candor_archive::{RestoreBounds, UnixMs};
 use candor_cluster::AddedDatabase;
+use candor_cluster::ValidityMarks;
 use candor_disk::DatabaseId;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub struct RestorePlan {
     #[serde(default)]
     pub bounds: RestoreBounds,
     pub accept_data_loss: bool,
+    #[serde(default, skip_serializing_if = "ValidityMarks::is_empty")]
+    pub validities: ValidityMarks,
     /// Those that the archived cluster had grown by.
     pub added_databases: Vec<AddedDatabase>,
     /// Those of them that did not exist yet at that time.

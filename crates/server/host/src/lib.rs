@@ -39,6 +39,7 @@ mod slots;
 mod space;
 mod startup;
 mod stepping_down;
+mod validities;
 mod volume;
 mod vouching;
 mod wire;

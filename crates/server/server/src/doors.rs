@@ -139,6 +139,7 @@ impl Doors {
             events: Events::start(&service, overseer.clone(), recorder, &config.data_dir),
             master_users: config.auth.master_users.clone(),
             has_cleartext_links: config.security.cleartext_between_nodes,
+            lost_names: Default::default(),
             last_recheck: Default::default(),
             readings: Default::default(),
             filter: self.filter.clone(),

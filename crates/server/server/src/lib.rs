@@ -254,6 +254,7 @@ fn restore_source(
     layout.added.learn(&plan.added_databases);
     let mut members = DataFolder::load_members(&config.data_dir);
     let planned = candor_cluster::Membership {
+        validities: plan.validities,
         added_databases: plan.added_databases,
         has_had_holds: plan.has_had_holds,
         ..Default::default()

@@ -101,6 +101,10 @@ impl MailService for HostService {
         Box::pin(self.host.require_no_undone_lockout(account, incarnation)).await
     }
 
+    async fn raise_validities(&self, account: &Address) -> Result<(), Refusal> {
+        Box::pin(self.host.raise_validities(account)).await
+    }
+
     fn with_patience(&self, patience: Patience) -> Self {
         Self {
             patience: Some(patience),

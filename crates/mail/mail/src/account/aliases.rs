@@ -80,6 +80,8 @@ pub(crate) fn edit(
 ) -> Result<Answer> {
     let needed = match edit {
         NameEdit::Retire { .. } | NameEdit::Renumber { .. } => NAME_FLOORS_LEVEL,
+        // A restore may have gone back to any level, and this stores nothing new.
+        NameEdit::RaiseAbove { .. } => 0,
         _ => ALIASES_LEVEL,
     };
     if !level::allows(pages, needed)? {
@@ -90,6 +92,9 @@ pub(crate) fn edit(
         NameEdit::ExpectAliases | NameEdit::SetName { .. } => edit_naming(pages, address, edit)?,
         &NameEdit::Retire { highest } => {
             name_changes::retire(pages, address, highest, now.timeline)?
+        }
+        &NameEdit::RaiseAbove { floor } => {
+            return name_changes::raise_above(pages, address, floor, now).map(Answer::Created);
         }
         &NameEdit::Renumber { above } => {
             return name_changes::renumber(pages, address, above, now).map(Answer::Created);

@@ -53,12 +53,16 @@ pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(highest.map_or(FolderId(0), |it| it.folder))
 }
 
+pub(crate) fn heeded_skips(pages: &mut dyn ReadPages) -> Result<Option<u64>> {
+    records::get(pages, TREE, HEEDED_SKIPS)
+}
+
 /// Before an account is made. Passes over the ids of accounts that have left no record.
 pub(crate) fn skip_ids(pages: &mut dyn WritePages, count: u64, is_first: bool) -> Result<()> {
     if !level::allows(pages, crate::FOLDER_SALTS_LEVEL)? {
         return Ok(());
     }
-    let heeded: Option<u64> = records::get(pages, TREE, HEEDED_SKIPS)?;
+    let heeded = heeded_skips(pages)?;
     if heeded == Some(count) {
         return Ok(());
     }

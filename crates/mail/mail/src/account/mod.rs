@@ -19,3 +19,4 @@ pub(crate) mod sendings;
 pub(crate) mod stamping;
 pub(crate) mod subscriptions;
 mod uidls;
+pub(crate) mod validity_survey;

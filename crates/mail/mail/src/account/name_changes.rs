@@ -10,9 +10,10 @@ use crate::account::mailbox::Mailbox;
 use crate::account::{directory, former, graveyard};
 use crate::folder::folders::id_after;
 use crate::folder::names::MAX_NAMES;
-use crate::folder::validity;
+use crate::folder::{skips, validity};
+use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{FolderState, Past, SourceValidity, keys, records};
+use crate::schema::{FolderState, Past, SourceValidity, keys, level, records};
 use crate::{Address, FolderId, ShownValidities, UidValidity};
 
 const MAX_RENUMBERED_AT_ONCE: u32 = 256;
@@ -24,6 +25,7 @@ pub(crate) fn shown(
     pages: &mut dyn ReadPages,
     address: &Address,
     timeline: Epoch,
+    skip_count: u64,
 ) -> Result<ShownValidities> {
     let buried = graveyard::highest_shown(pages, timeline)?;
     let by_earlier_holders = match former::highest_shown(pages, address, timeline)? {
@@ -31,15 +33,28 @@ pub(crate) fn shown(
         None => shown_without_record(pages, buried, timeline)?,
     };
     let mut by_any_account = by_earlier_holders.max(buried);
+    let by_earlier_holders = by_earlier_holders.max(forgotten_by_disks(pages, buried, skip_count)?);
+    let mut by_present_account = None;
     if let Some(mailbox) = Mailbox::find(pages, address)? {
         let last = UidValidity(mailbox.header.last_folder.0);
         let listing = directory::require(pages, address)?;
-        by_any_account = by_any_account.max(listing.validity(last, timeline).0);
+        let shown = *by_present_account.insert(listing.validity(last, timeline));
+        by_any_account = by_any_account.max(shown.0);
     }
     Ok(ShownValidities {
         by_earlier_holders: (by_earlier_holders > 0).then_some(UidValidity(by_earlier_holders)),
         by_any_account: UidValidity(by_any_account),
+        by_present_account,
     })
+}
+
+/// The highest value of an account whose creation every disk may have forgotten, or zero.
+fn forgotten_by_disks(pages: &mut dyn ReadPages, buried: u32, skip_count: u64) -> Result<u32> {
+    if skip_count == 0 {
+        return Ok(0);
+    }
+    let due = skip_count.saturating_sub(graveyard::heeded_skips(pages)?.unwrap_or(0));
+    Ok(skips::skipped_to(FolderId(buried), due).0)
 }
 
 /// The highest value of any holder of which an address may have no record, or zero.
@@ -70,25 +85,66 @@ pub(crate) fn renumber(
     above: UidValidity,
     now: Time,
 ) -> Result<u32> {
+    let renumbered = renumber_unless(pages, address, above, now, |_, _| false)?;
+    // A later migration must not bring back a value that the name's earlier holder had.
+    let tree = Mailbox::open(pages, address)?.tree()?;
+    Past::edit(pages, tree, |past| past.spent.is_doubtful = true).map(|()| renumbered)
+}
+
+/// The same after a forcing or a restore, whose given-up timelines may have shown values up to `floor`.
+pub(crate) fn raise_above(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    floor: UidValidity,
+    now: Time,
+) -> Result<u32> {
+    // No login waits for a damaged page here.
+    let buried = unless_damaged(graveyard::highest_shown(pages, now.timeline))?;
+    if buried.is_some_and(|it| it < floor.0) {
+        graveyard::bury(pages, None, FolderId(floor.0), now.timeline)?;
+    }
+    let Some(listing) = directory::find(pages, address)? else {
+        return Ok(0);
+    };
+    let inbox = listing.validity(UidValidity(listing.inbox.0), now.timeline);
+    if listing.root.is_none() && inbox.0 > floor.0 {
+        return Ok(0);
+    }
+    renumber_unless(pages, address, floor, now, |folder, shown| {
+        // Only a migration in this timeline shows its source's value, and only on the operator's word.
+        shown.0 > floor.0 || (folder.origin).is_some_and(|it| it.source_validity() == shown)
+    })
+}
+
+fn renumber_unless(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    above: UidValidity,
+    now: Time,
+    stays: impl Fn(&FolderState, UidValidity) -> bool,
+) -> Result<u32> {
     let mut mailbox = Mailbox::open(pages, address)?;
     let (tree, timeline) = (mailbox.ensure_tree(pages)?, now.timeline);
-    mailbox.id_salt = mailbox.arrival.skips(now.skips);
-    mailbox.skip_folder_ids(pages)?;
     let (listing, mut past) = (
         directory::require(pages, address)?,
         Past::read(pages, tree)?,
     );
-    // A later migration must not bring back a value that the name's earlier holder had.
-    past.spent.is_doubtful = true;
     let shown = |original| listing.validity(original, timeline).0;
     let last = &mut mailbox.header.last_folder;
     last.0 = (last.0).saturating_add(above.0.saturating_sub(shown(UidValidity(last.0))));
+    // The skip comes second, or a renumbering that every disk forgot would be repeated.
+    if level::allows(pages, crate::OBJECT_IDS_LEVEL)? {
+        mailbox.id_salt = mailbox.arrival.skips(now.skips);
+        mailbox.skip_folder_ids(pages)?;
+    }
+    let last = &mut mailbox.header.last_folder;
     let (last_before, mut renumbered) = (*last, 0);
     for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
         let mut folder: FolderState = records::require(pages, tree, &key)?;
         let own = validity::original(&folder);
         // A transfer can bring a value that is too high to be counted, and that no floor covers.
-        if shown(own) > above.0 && own.0 <= last_before.0 {
+        let is_above = shown(own) > above.0 && own.0 <= last_before.0;
+        if is_above || stays(&folder, UidValidity(shown(own))) {
             continue;
         }
         *last = id_after(*last)?;

@@ -100,6 +100,7 @@ pub struct ShownValidities {
     pub by_earlier_holders: Option<UidValidity>,
     /// Under any name, of the accounts that were created with the address, living or not.
     pub by_any_account: UidValidity,
+    pub by_present_account: Option<UidValidity>,
 }
 
 /// Each is answered `Done` unless it says otherwise, or refused as `Invalid` if it finds something else than it expects.
@@ -119,4 +120,7 @@ pub enum NameEdit {
     /// `Created`, with the number of folders that got a new UIDVALIDITY. For an account that is to take
     /// such a name. Send it until that number is zero. From level 5 on.
     Renumber { above: UidValidity },
+    /// Like `Renumber`, after a forcing or a restore. The database's new accounts begin above the floor
+    /// too. The address need have no account. Only for nodes that can work at level 5.
+    RaiseAbove { floor: UidValidity },
 }

@@ -259,6 +259,7 @@ impl Change {
             | Self::Handover(..)
             | Self::EditNames(NameEdit::ExpectAliases)
             | Self::EditNames(NameEdit::Retire { .. } | NameEdit::Renumber { .. })
+            | Self::EditNames(NameEdit::RaiseAbove { .. })
             | Self::ConfirmAccounts
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }

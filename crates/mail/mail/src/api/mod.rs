@@ -23,6 +23,7 @@ mod slots;
 mod summaries;
 mod transfer;
 mod uid_history;
+mod validity_marks;
 mod values;
 
 pub use access::*;
@@ -49,4 +50,5 @@ pub use slots::*;
 pub use summaries::*;
 pub use transfer::*;
 pub use uid_history::*;
+pub use validity_marks::*;
 pub use values::*;

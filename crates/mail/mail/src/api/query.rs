@@ -136,6 +136,8 @@ pub enum Query {
     UidHistory { folder: FolderId },
     /// `ShownValidities`. The address need have no account. From level 5 on.
     ShownValidities,
+    /// `ValiditySurvey`, of the next accounts. Only for nodes that can work at level 5.
+    ValiditySurvey { after: Option<Address> },
     /// `MissingCommits`: those of them that the database's log has given up. From level 5 on.
     MissingCommits(Vec<CommitPoint>),
     /// `FoldersWithSalts`. Otherwise like `Folders`. From level 5 on.

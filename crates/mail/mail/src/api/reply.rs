@@ -130,6 +130,7 @@ pub enum Answer {
     },
     UidHistory(UidHistory),
     ShownValidities(ShownValidities),
+    ValiditySurvey(super::ValiditySurvey),
     MissingCommits(Vec<CommitPoint>),
     /// These three have each folder's salt. See [`FOLDER_SALTS_LEVEL`].
     FolderCreated(FolderId, u64),

@@ -1,9 +1,9 @@
 //! The names that folders have given up, so that a folder that is renamed to one of them never lowers
 //! its UIDVALIDITY (RFC 9051, 2.3.1.1).
 //!
-//! Each name gets a key. But a client can use names without end, so those beyond [`MAX_KEYED`] share
-//! [`SHARED_KEYS`] keys, which may tell too high a value, never too low a one. Below level 5, or on a full
-//! disk, they all share one floor.
+//! Each name gets a key. But a client can use names without end, so the keys beyond [`MAX_KEYED`] may take
+//! only as many bytes as the quota allows for mail. Further names share [`SHARED_KEYS`] keys, which may tell
+//! too high a value, never too low a one. Below level 5, or on a full disk, they all share one floor.
 //!
 //! A transfer can bring a value that is too high for the account to count on from it. The next folder of
 //! that name is raised above it by [`Mailbox::validity_above`].
@@ -37,6 +37,13 @@ fn shared_key(name: &str) -> Key {
     keys::vacated(XxHash3_64::oneshot(name.as_bytes()) % SHARED_KEYS)
 }
 
+fn has_room_for_key(pages: &mut dyn WritePages) -> Result<bool> {
+    match disk_space::require(pages, KEY_BYTES) {
+        Err(Stop::Refused(_)) => Ok(false),
+        room => room.map(|()| true),
+    }
+}
+
 /// False if the name must share the floor instead.
 fn note_shared(
     pages: &mut dyn WritePages,
@@ -49,10 +56,8 @@ fn note_shared(
     }
     let mut left: Left = match records::get(pages, tree, &shared_key(name))? {
         Some(left) => left,
-        None => match disk_space::require(pages, KEY_BYTES) {
-            Err(Stop::Refused(_)) => return Ok(false),
-            room => room.and_then(|()| records::blank())?,
-        },
+        None if has_room_for_key(pages)? => records::blank()?,
+        None => return Ok(false),
     };
     let own = validity::original(folder);
     match rank(own) {
@@ -76,26 +81,40 @@ fn tolerated(folder: &FolderState, may_have_twin: bool) -> Option<u32> {
 }
 
 impl Vacated {
+    fn may_add_key(&self, pages: &mut dyn WritePages, quota_bytes: Option<u64>) -> Result<bool> {
+        let Some(beyond) = self.keyed.checked_sub(MAX_KEYED) else {
+            return Ok(true);
+        };
+        Ok(self.keyed < u32::MAX
+            && quota_bytes.is_none_or(|it| u64::from(beyond) < it / KEY_BYTES)
+            && level::allows(pages, SHARED_KEYS_LEVEL)?
+            && has_room_for_key(pages)?)
+    }
+
     /// The folder has left `name`.
     pub fn note(
         &mut self,
         pages: &mut dyn WritePages,
-        tree: Tree,
+        mailbox: &Mailbox,
         name: &str,
         folder: &FolderState,
     ) -> Result<()> {
-        let own = validity::original(folder);
+        let (own, tree) = (validity::original(folder), mailbox.tree()?);
         let known: Option<Left> = records::get(pages, tree, &key(name))?;
-        if known.is_none() && self.keyed >= MAX_KEYED {
+        if known.is_none() && !self.may_add_key(pages, mailbox.quota_bytes)? {
             if !note_shared(pages, tree, name, folder)? {
                 self.floor = self.floor.max(rank(own).or(Some(0)));
             }
             return Ok(());
         }
+        let shared: Option<Left> = match known {
+            None if self.keyed >= MAX_KEYED => records::get(pages, tree, &shared_key(name))?,
+            _ => None,
+        };
         self.keyed += u32::from(known.is_none());
         let highest = known
             .map(|it| it.highest)
-            .or(self.floor)
+            .or(self.floor.max(shared.map(|it| it.highest)))
             .max(rank(own))
             .unwrap_or(0);
         let last = (folder.origin.is_some() || rank(own).is_none()).then_some((folder.id, own));

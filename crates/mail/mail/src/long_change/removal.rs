@@ -33,7 +33,7 @@ impl Mailbox<'_> {
         };
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
         let mut past = Past::read(pages, tree)?;
-        past.note_parting(pages, tree, (&name, &folder))?;
+        past.note_parting(pages, self, (&name, &folder))?;
         records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;

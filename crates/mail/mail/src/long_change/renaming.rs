@@ -107,7 +107,7 @@ impl Renaming {
     ) -> Result<()> {
         let tree = mailbox.tree()?;
         let before: FolderState = records::require(pages, tree, &keys::folder(id))?;
-        past.note_parting(pages, tree, (old, &before))?;
+        past.note_parting(pages, mailbox, (old, &before))?;
         let (mut folder, mut fresh) = (before, None);
         // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);

@@ -64,8 +64,11 @@ pub(crate) fn query(
         &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
         &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
         Query::ShownValidities => {
-            Answer::ShownValidities(name_changes::shown(pages, address, timeline)?)
+            Answer::ShownValidities(name_changes::shown(pages, address, timeline, skips)?)
         }
+        Query::ValiditySurvey { after } => Answer::ValiditySurvey(
+            crate::account::validity_survey::take(pages, after.as_ref(), timeline)?,
+        ),
         Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
             true => Answer::Done,
             false => return Err(Refusal::AccountsInDoubt.into()),

@@ -178,3 +178,34 @@ fn restores_to_either_side_of_an_old_accounts_deletion_raise_the_uid_validity() 
     }
     assert_each_restore_raises(&[add_again, finish_upgrade, add_again, |_| (), add_again]);
 }
+
+#[test]
+fn the_upgrades_mark_covers_a_clock_that_was_decades_ahead() {
+    let [mut upgraded, mut restored] = [3_000_000_000; 2].map(with_unstamped_accounts);
+    let Ok(Answer::ValiditySurvey(survey)) =
+        upgraded.ask(ANN, Query::ValiditySurvey { after: None })
+    else {
+        panic!("there is no survey");
+    };
+    finish_upgrade(&mut upgraded);
+    let first = Epoch(9).next_timeline(ADDED_AT).unwrap();
+    upgraded.lead_in(first);
+    restored.lead_in(first.next_timeline(ADDED_AT).unwrap());
+    restored.raise_above(survey.highest);
+    assert!(restored.validity(INBOX).0 > upgraded.validity(INBOX).0);
+}
+
+#[test]
+fn any_mark_raises_an_account_above_a_predecessor_of_level_1() {
+    let (mut old, mut new) = (
+        with_unstamped_accounts(1_500_000_000),
+        Lone::new(CACHE_BYTES),
+    );
+    new.unix_seconds = 1_500_000_100;
+    new.must(ANN, create_accounts([ANN]));
+    let first = Epoch(9).next_timeline(ADDED_AT).unwrap();
+    old.lead_in(first);
+    new.lead_in(first.next_timeline(ADDED_AT).unwrap());
+    new.raise_above(ValidityMark(1_500_000_100));
+    assert!(new.validity(INBOX).0 > old.validity(INBOX).0);
+}

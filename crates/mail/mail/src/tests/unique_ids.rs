@@ -18,6 +18,18 @@ impl Lone {
         self.lead_in((0..times).fold(self.time().epoch, next));
     }
 
+    pub(super) fn raise_above(&mut self, mark: ValidityMark) -> Answer {
+        let floor = mark.floor_in(self.time().timeline);
+        self.must(ANN, Change::EditNames(NameEdit::RaiseAbove { floor }))
+    }
+
+    fn survey(&mut self) -> ValiditySurvey {
+        match self.ask(ANN, Query::ValiditySurvey { after: None }) {
+            Ok(Answer::ValiditySurvey(survey)) => survey,
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn floor_of(&mut self, name: &str) -> Option<UidValidity> {
         match self.ask(name, Query::ShownValidities) {
             Ok(Answer::ShownValidities(shown)) => shown.by_earlier_holders,
@@ -229,25 +241,85 @@ fn a_new_account_is_above_one_of_another_database_that_gave_up_its_name_at_level
     assert!(lone.validity(INBOX).0 > earlier_holder.validity("Work").0);
 }
 
-// Known issue, expected to fail: nothing tells such a name from one that was never used.
 #[test]
-#[should_panic(expected = "the name has no floor")]
 fn a_name_that_may_have_been_freed_at_level_4_has_a_floor() {
-    let (mut lone, _) = Lone::with_accounts_at(4, CACHE_BYTES);
-    lone.must(ANN, Change::RaiseLevel { to: 5 });
-    lone.floor_of("freed@example.org")
-        .expect("the name has no floor");
+    let set_name = |name: &str, version| {
+        let name = Some(address(name));
+        Change::EditNames(NameEdit::SetName { name, version })
+    };
+    for freeing in [set_name("later@example.org", 1), Change::DeleteAccount] {
+        let (mut lone, _) = Lone::with_accounts_at(4, CACHE_BYTES);
+        lone.must(ANN, create_folder("Work"));
+        let shown = lone.validity("Work").0;
+        if !matches!(freeing, Change::DeleteAccount) {
+            lone.must(ANN, set_name("freed@example.org", 0));
+        }
+        assert_eq!(lone.survey().of_freed_names, 0);
+        lone.must(ANN, freeing);
+        assert!(lone.survey().of_freed_names >= shown);
+    }
 }
 
-// Known issue, expected to fail: the state that is kept has never heard of the migration.
+#[test]
+fn a_name_whose_account_every_disk_forgot_has_a_floor() {
+    let [mut forgotten, mut kept] = [0, 1].map(|skips| {
+        let mut lone = Lone::new(CACHE_BYTES);
+        lone.must(BOB, create_accounts([BOB]));
+        lone.skips = skips;
+        lone
+    });
+    forgotten.must(ANN, create_accounts([ANN]));
+    forgotten.must(ANN, create_folder("Work"));
+    for later in ["cat@example.org", "dan@example.org"] {
+        let floor = kept.floor_of(ANN).expect("the name has no floor");
+        assert!(floor.0 >= forgotten.validity("Work").0);
+        kept.must(later, create_accounts([later]));
+    }
+}
+
+#[test]
+fn a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it() {
+    assert_rises_after_undoing(UidValidity(3_000_000_000));
+}
+
+// Known issue, expected to fail: a mark that high would leave the cluster no values for later timelines.
 #[test]
 #[should_panic(expected = "the UIDVALIDITY fell")]
-fn a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it() {
-    let [(mut given_up, _), (mut kept, _)] = [(); 2].map(|()| Lone::with_accounts(CACHE_BYTES));
-    given_up.transfer(INBOX, UidValidity(3_000_000_000));
-    kept.force(1);
-    assert!(
-        kept.validity(INBOX).0 > given_up.validity(INBOX).0,
-        "the UIDVALIDITY fell"
-    );
+fn a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it() {
+    assert_rises_after_undoing(VERY_HIGH);
+}
+
+fn assert_rises_after_undoing(source: UidValidity) {
+    let (mut given_up, _) = Lone::with_accounts(CACHE_BYTES);
+    let mark = (given_up.survey().highest).max(ValidityMark::of_source(source));
+    given_up.transfer(INBOX, source);
+    let mut highest = given_up.validity(INBOX).0;
+    for forcings in 1..4 {
+        let (mut kept, _) = Lone::with_accounts(CACHE_BYTES);
+        kept.force(forcings);
+        kept.raise_above(mark);
+        assert!(kept.validity(INBOX).0 > highest, "the UIDVALIDITY fell");
+        kept.must(ANN, create_folder("Work"));
+        highest = kept.validity("Work").0;
+    }
+}
+
+#[test]
+fn raising_again_changes_nothing_not_even_a_value_that_was_migrated_since() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.transfer("High", UidValidity(3_900_000_000));
+    lone.force(1);
+    let (mark, high) = (ValidityMark(3_000_000_000), lone.validity("High"));
+    assert_eq!(lone.raise_above(mark), Answer::Created(1));
+    let step = Step::Begin {
+        name: "Low".into(),
+        seen: None,
+        uid_validity: UidValidity(7),
+        is_validity_shared: false,
+        is_vouched_for: true,
+    };
+    let transfer = TransferId(99);
+    lone.must(ANN, Change::Transfer { transfer, step });
+    assert_eq!(lone.raise_above(mark), Answer::Created(0));
+    assert_eq!(lone.validity("High"), high);
 }

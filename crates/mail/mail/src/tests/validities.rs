@@ -259,9 +259,33 @@ fn no_name_falls_after_more_of_them_than_are_remembered() {
     }
 }
 
-// Known issue, expected to fail: no record of bounded size tells all used names from the others.
 #[test]
-#[should_panic(expected = "its UIDVALIDITY has changed")]
+fn no_name_falls_that_a_small_quota_left_without_a_key_of_its_own() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let quota = |bytes| Change::SetQuota { bytes };
+    lone.transfer("High", UidValidity(4_000_000_000));
+    lone.must(ANN, create_folder("a"));
+    lone.must(ANN, create_folder("b"));
+    lone.must(ANN, quota(Some(1)));
+    lone.use_up_names(0..MAX_KEYED + 200);
+    lone.must(ANN, delete_folder("High"));
+    let ann = address(ANN);
+    let keyed = lone.read(|pages| {
+        let tree = Mailbox::open(pages, &ann)?.tree()?;
+        Ok(crate::schema::Past::read(pages, tree)?.vacated.keyed)
+    });
+    assert_eq!(keyed.unwrap(), MAX_KEYED);
+    let first = lone.validity("b").0 + 1;
+    for (old, number, bytes) in [("a", MAX_KEYED, Some(1)), ("b", MAX_KEYED + 199, None)] {
+        lone.must(ANN, quota(bytes));
+        lone.must(ANN, rename(old, &number.to_string()));
+        assert!(lone.validity(&number.to_string()).0 > first + number);
+    }
+    lone.must(ANN, create_folder("High"));
+    assert!(lone.validity("High").0 > 4_000_000_000);
+}
+
+#[test]
 fn a_folder_keeps_its_validity_however_many_other_names_were_used() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, create_folder("new 0"));

@@ -8,6 +8,7 @@ use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
 use candor_tree::Tree;
 
 use crate::account::doubt;
+use crate::account::mailbox::Mailbox;
 use crate::folder::names::MAX_NAMES;
 use crate::folder::validity;
 use crate::job::stop::unless_damaged;
@@ -91,7 +92,7 @@ impl Past {
     pub fn note_parting(
         &mut self,
         pages: &mut dyn WritePages,
-        tree: Tree,
+        mailbox: &Mailbox,
         (name, folder): (&str, &FolderState),
     ) -> Result<()> {
         let own = validity::original(folder);
@@ -101,7 +102,7 @@ impl Past {
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
         }
-        self.vacated.note(pages, tree, name, folder)
+        self.vacated.note(pages, mailbox, name, folder)
     }
 
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {

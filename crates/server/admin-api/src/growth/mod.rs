@@ -120,6 +120,7 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
         }
         mover.prepare(&reports).await.map_err(cannot_grow)?;
     }
+    admin.mark_growth().await?;
     let wanted = [&known.added_databases[..], &added].concat();
     let change = |orders: &mut Orders| {
         if !wanted.starts_with(&orders.members.added_databases) {

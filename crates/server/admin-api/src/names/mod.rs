@@ -5,6 +5,7 @@
 
 pub mod aliases;
 pub mod listing;
+pub mod lost;
 pub mod rename;
 mod validities;
 
@@ -36,6 +37,11 @@ pub enum NameError {
     IsMaster(Address),
     #[error("{0} is not one plain address: leave out any pattern, quotes or punctuation around it")]
     NotPlain(Address),
+    #[error(
+        "database {0} may have lost login names that only other databases know, and one of those \
+         does not answer. Bring it back or force it on, and try again"
+    )]
+    NamesInDoubt(candor_disk::DatabaseId),
 }
 
 impl NameError {
@@ -43,6 +49,7 @@ impl NameError {
         match self {
             Self::UpgradeUnfinished | Self::NotPlain(_) => StatusCode::BAD_REQUEST,
             Self::NoAccount(_) | Self::NoAlias(_) | Self::OnlyAlias { .. } => StatusCode::NOT_FOUND,
+            Self::NamesInDoubt(_) => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::CONFLICT,
         }
     }
@@ -141,6 +148,19 @@ impl Admin {
 
     /// Makes the address lead to the account. False if it did so already.
     async fn point(
+        &self,
+        address: &Address,
+        account: &NamedAccount,
+        claimed_at: Option<u32>,
+    ) -> Result<bool, ApiError> {
+        if account.name() != address {
+            self.put_name_back(address).await?;
+        }
+        self.write_alias(address, account, claimed_at).await
+    }
+
+    /// The same, for an address that is known to be no other account's name.
+    async fn write_alias(
         &self,
         address: &Address,
         account: &NamedAccount,

@@ -65,6 +65,7 @@ impl Admin {
         if account.name() != to {
             self.require_claimable(account, to).await?;
         }
+        self.note_first_rename().await?;
         let is_new_alias = self.point(to, account, Some(version)).await?;
         let result = self.take_name(account, to).await;
         if let (Err(error), true) = (&result, is_new_alias) {

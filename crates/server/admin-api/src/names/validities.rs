@@ -2,10 +2,13 @@
 
 use candor_login::{NamedAccount, shown_validities, too_early_to_change_hands};
 use candor_mail::{Address, Answer, Export, Exported, NAME_FLOORS_LEVEL, NameEdit};
-use candor_mail::{Operation, Query};
+use candor_mail::{Operation, Query, UidValidity, ValidityMark};
 use candor_protocol::MailService;
 
 use crate::{Admin, ApiError};
+
+/// A new timeline adds eight times as much.
+const MAX_UNMARKED_JUMP: u32 = 1 << 16;
 
 impl Admin {
     /// Before the account claims the name, so that a rename which comes too early leaves no alias.
@@ -33,12 +36,27 @@ impl Admin {
         if self.host().level() < NAME_FLOORS_LEVEL {
             return self.require_no_earlier_holder(name).await;
         }
-        let Some(above) = shown_validities(&self.service, name)
+        let (host, address) = (self.host(), &account.first_address);
+        host.raise_validities(name).await?;
+        host.raise_validities(address).await?;
+        let recorded = shown_validities(&self.service, name)
             .await?
-            .by_earlier_holders
-        else {
+            .by_earlier_holders;
+        let above = recorded
+            .map_or(0, |it| it.0)
+            .max(host.validity_marks().of_freed_names);
+        if above == 0 {
             return Ok(());
-        };
+        }
+        let above = UidValidity(above);
+        let counted = shown_validities(&self.service, address)
+            .await?
+            .by_present_account;
+        if above.0.saturating_sub(counted.map_or(0, |it| it.0)) > MAX_UNMARKED_JUMP {
+            let timeline = host.timeline_of(host.database_of(address)).await?;
+            self.note_mark(ValidityMark::of_shown(above, timeline))
+                .await?;
+        }
         let renumber = || self.edit_naming(account, NameEdit::Renumber { above });
         while renumber().await? != Answer::Created(0) {}
         Ok(())

@@ -111,6 +111,7 @@ impl Overseer {
             host.keyring().follow(known);
             known.removed.iter().for_each(|&it| host.remove_node(it));
             (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
+            host.learn_validity_marks(known.validities);
             if let Some(order) = &known.default_folders {
                 // It was checked before it was recorded.
                 host.set_default_folders(

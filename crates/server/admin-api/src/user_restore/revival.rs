@@ -49,6 +49,7 @@ pub(super) async fn prepare(
         }
         return Ok((fence(admin, order).await?, Revival::Taken));
     }
+    admin.put_name_back(user).await?;
     let locked = Account {
         password_hash: admin.hash(Secret::import(LOCKED_HASH, None)?).await?,
         ..account

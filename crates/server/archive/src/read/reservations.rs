@@ -1,18 +1,26 @@
 //! Two restores give out the same UIDs, so their UIDVALIDITYs must differ. Those follow the epoch of
 //! the new timeline in steps. A restore takes a step by creating an object that names its cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use candor_store::Epoch;
+use tokio::sync::OnceCell;
 
 use crate::error::damage;
 use crate::{History, Result, UnixMs};
 
 const RESTORES: &str = "restores";
 
-#[derive(Clone, Copy)]
+/// A restore begins so many steps above the last, which leaves room for the folders that were made there.
+const STEPS_BETWEEN_RESTORES: u32 = 1 << 16;
+/// Neither frequent rehearsals nor a stray object may use up the epochs.
+const MAX_STEPS_AHEAD: u32 = 512 * STEPS_BETWEEN_RESTORES;
+
 pub(crate) struct Reserver {
+    /// The highest step that another cluster had when this one first looked.
+    last_of_others: OnceCell<Option<u32>>,
     cluster_id: [u8; 16],
     step_seconds: u32,
 }
@@ -22,6 +30,7 @@ impl History {
     /// within one step of the clock show the same UIDVALIDITYs.
     pub fn reserve_timelines_for(&self, cluster_id: [u8; 16], step_seconds: u32) {
         self.0.reserver.get_or_init(|| Reserver {
+            last_of_others: OnceCell::new(),
             cluster_id,
             step_seconds,
         });
@@ -39,6 +48,27 @@ impl History {
         Ok(times.into_iter().min())
     }
 
+    async fn last_step_of_others(&self, own: &Bytes, step: u32) -> Result<Option<u32>> {
+        let listed = self.bucket().list(RESTORES).await?.objects;
+        let steps = BTreeSet::from_iter(
+            listed
+                .iter()
+                .filter_map(|(name, _)| name.parse::<u32>().ok()),
+        );
+        let near =
+            step.saturating_sub(STEPS_BETWEEN_RESTORES)..step.saturating_add(MAX_STEPS_AHEAD);
+        for &taken in steps.range(near).rev() {
+            if damage(self.bucket().get(&format!("{RESTORES}/{taken}")).await)?
+                .as_ref()
+                .ok()
+                != Some(own)
+            {
+                return Ok(Some(taken));
+            }
+        }
+        Ok(None)
+    }
+
     /// The first epoch from this one on whose step no other cluster has. An archive that takes no
     /// writes must still be restored, so a failure is only returned beside it.
     pub(super) async fn reserve_timeline(&self, mut epoch: Epoch) -> (Epoch, Option<String>) {
@@ -46,6 +76,20 @@ impl History {
             return (epoch, None);
         };
         let own = Bytes::from(hex::encode(reserver.cluster_id));
+        let step = epoch.0 / reserver.step_seconds;
+        let last = reserver
+            .last_of_others
+            .get_or_try_init(|| self.last_step_of_others(&own, step));
+        match last.await {
+            Ok(None) => {}
+            Ok(Some(last)) => {
+                // In whole distances, so that the clock still tells apart two restores that cannot write.
+                let lack = (last + STEPS_BETWEEN_RESTORES).saturating_sub(step);
+                let steps = lack.next_multiple_of(STEPS_BETWEEN_RESTORES);
+                epoch.0 = epoch.0.saturating_add(steps * reserver.step_seconds);
+            }
+            Err(error) => return (epoch, Some(error.to_string())),
+        }
         loop {
             let name = format!("{RESTORES}/{}", epoch.0 / reserver.step_seconds);
             match self.bucket().create_or_get(&name, own.clone()).await {

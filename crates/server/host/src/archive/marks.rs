@@ -44,6 +44,7 @@ impl Host {
             archive.history.note_legal_hold().await?;
             *archive.holds_noted_in.lock() = Some(label.id);
         }
+        self.archive_validity_marks(&archive.history).await?;
         let archivers = archive.archivers.lock().clone();
         let marks = archivers.values().filter_map(|it| it.completeness());
         let marks = Vec::from_iter(marks.filter(|it| it.0 == label.id).map(|it| it.1));

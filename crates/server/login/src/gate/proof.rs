@@ -170,6 +170,8 @@ impl<Service: MailService> Gate<Service> {
             tracing::info!(client = %client.address, %account, "a suspended account tried to log in");
             return Err(Denial::Suspended);
         }
+        let raising = self.service.raise_validities(&record.first_address);
+        raising.await.or(Err(Denial::Unavailable))?;
         Ok(record.into())
     }
 

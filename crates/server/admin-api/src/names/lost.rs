@@ -1,0 +1,111 @@
+//! Puts back the login names whose records a forcing or a restore has undone.
+//!
+//! Only the account's own database still knows of such a name. So every directory is read, once for each
+//! new timeline, before an address of a database in doubt is given away.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_cluster::ValidityMarks;
+use candor_disk::DatabaseId;
+use candor_login::Meaning;
+use candor_mail::{Address, AddressUse, Refusal, VALIDITY_MARKS_LEVEL};
+use candor_store::Epoch;
+use tokio::sync::Mutex;
+
+use crate::growth::listing::directory_after;
+use crate::{Admin, ApiError};
+
+#[derive(Default)]
+pub struct LostNames(Mutex<Search>);
+
+/// A request that is given up leaves it for the next to go on with.
+#[derive(Default)]
+struct Search {
+    /// Those of all databases, when it began.
+    timelines: BTreeMap<DatabaseId, Epoch>,
+    after: Option<Address>,
+    is_complete: bool,
+    /// Each with its account's first address. In the end only those without an alias are left.
+    names: BTreeSet<(Address, Address)>,
+    aliases: BTreeSet<(Address, Address)>,
+}
+
+impl Admin {
+    pub(super) async fn note_first_rename(&self) -> Result<(), ApiError> {
+        let marks = ValidityMarks {
+            has_had_renames: self.host().level() >= VALIDITY_MARKS_LEVEL,
+            ..ValidityMarks::default()
+        };
+        self.note_marks(marks).await
+    }
+
+    /// Before the address gets an account or an alias.
+    pub(crate) async fn put_name_back(&self, address: &Address) -> Result<(), ApiError> {
+        if !self.host().validity_marks().has_had_renames {
+            return Ok(());
+        }
+        // This call also finds the address's present database.
+        match self.meaning(address).await?.into_account() {
+            Some(_) => Ok(()),
+            None => self.put_names_back(self.host().database_of(address)).await,
+        }
+    }
+
+    pub(crate) async fn put_names_back(&self, database: DatabaseId) -> Result<(), ApiError> {
+        let host = self.host();
+        if !host.validity_marks().has_had_renames || !host.are_accounts_in_doubt(database).await? {
+            return Ok(());
+        }
+        let lost = self.names_without_alias(database).await;
+        for (name, first_address) in lost.or(Err(super::NameError::NamesInDoubt(database)))? {
+            if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
+                && *account.name() == name
+                && self.meaning(&name).await?.into_account().is_none()
+                && host.database_of(&name) == database
+            {
+                let version = account.profile.naming.version;
+                self.write_alias(&name, &account, Some(version)).await?;
+                tracing::warn!(account = %first_address, %name, "put back a login name that was undone");
+            }
+        }
+        Ok(())
+    }
+
+    async fn names_without_alias(
+        &self,
+        database: DatabaseId,
+    ) -> Result<BTreeSet<(Address, Address)>, Refusal> {
+        let (host, mut search) = (self.host(), self.lost_names.0.lock().await);
+        if search.timelines.get(&database) != Some(&host.timeline_of(database).await?) {
+            let mut fresh = Search::default();
+            for id in host.layout().database_ids() {
+                fresh.timelines.insert(id, host.timeline_of(id).await?);
+            }
+            *search = fresh;
+        }
+        while !search.is_complete {
+            let entries = directory_after(host, search.after.clone()).await?;
+            search.take(entries);
+        }
+        Ok(search.names.clone())
+    }
+}
+
+impl Search {
+    fn take(&mut self, entries: Vec<(Address, AddressUse)>) {
+        self.after = entries.last().map(|it| it.0.clone());
+        for (address, entry) in entries {
+            match entry {
+                AddressUse::Account { name } => self.names.extend(name.map(|it| (it, address))),
+                AddressUse::Alias(alias) => {
+                    (self.aliases).extend(alias.claimed_at.map(|_| (address, alias.account)))
+                }
+            }
+        }
+        if self.after.is_none() {
+            let aliases = std::mem::take(&mut self.aliases);
+            self.names.retain(|it| !aliases.contains(it));
+            self.is_complete = true;
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# Marks that keep UIDVALIDITYs rising
+
+**Problem.** A new timeline adds at least 524,288 to each stored value. That covers the folders that a given-up timeline made, but no *jump*: a migration brings its source's value,
+a name with a low migrated value goes on at the account's count, a rename goes above the name's last holder, and an added database counts on from its sources. If a forcing or a restore undid the jump, the value fell.
+
+| Option | Verdict |
+|---|---|
+| A mark for each address | Millions of keys, since a site migrates all its accounts |
+| One mark, and every account is shifted up to it | An account that has a high value already wraps around |
+| A higher epoch for the new timeline | The epochs that are left add only 212 million |
+| **One mark, and each folder below it gets a fresh value** | Built. All values change with the timeline anyway, so no app downloads more |
+
+The others were only reasoned about.
+
+**The mark** is in the membership, so in etcd and on every node, and in the archive under `saw/validities/`. It is raised before each jump, in steps of 2²⁰.
+A migration also waits until the archive has it. For the other jumps the next upload takes it along. `upgrade finish` reads every account's count once, for the jumps of earlier releases.
+
+**The floor** is the mark plus what the new timeline adds. A forcing first copies the mark to a second field, and only that one makes floors. Otherwise a later migration would renumber accounts that apps had seen since.
+
+**Raising.** Until `confirm-accounts`, a login, transfer or rename first raises its account. That command then raises the rest, and a growth waits for it. So nothing new is stored in a database, and it works after a restore to any level.
+It can be repeated: a folder is either above the floor, or shows its source's value, which only a migration in this timeline gives it.
+
+**Cost.** In a cluster with a mark, each login before the confirmation takes a read of etcd and a commit, and the confirmation takes one or two commits for each account. An account that was never used gets a page.
+The first migration, and any with a higher value, needs etcd. Each node's first needs the archive. None of this was timed.
+
+**Limits.**
+
+- The mark stops at 3 × 2³⁰, as every count does. A first draft let it go to 7 × 2²⁹. By calculation, one such source, a forcing, a growth and a restore would then leave no value for any new account.
+  So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
+- A quarantined account is not raised, nor an unused one on a full disk. Refusing its logins would keep its owner from the mail.
