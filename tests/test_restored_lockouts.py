@@ -81,6 +81,45 @@ class OtherHistories(LockoutCase):
         self.assertEqual(self.login_result(ANN), "OK")
 
 
+class LaterAccountsAndNames(LockoutCase):
+    def test_an_order_in_a_database_that_was_added_since_binds_the_account_that_is_added_again(self) -> None:
+        before, names = self.archived_moment(), [f"new{it}@example.test" for it in range(4)]
+        self.order("database grow", "--to", 2)
+        for name in names:
+            self.add_account(name)
+            self.order("user suspend", name)
+        self.assertIn(1, map(self.cluster.database_of, names))
+        self.replace_cluster("new", "--at", before)
+        for name in names:
+            self.add_account(name)
+        self.assertEqual(set(map(self.login_result, names)), {"UNAVAILABLE"})
+        self.confirm()
+        self.assertEqual(set(map(self.login_result, names)), {"CONTACTADMIN"})
+
+    def test_an_account_waits_if_its_name_has_gone_to_another(self) -> None:
+        self.order("user rename", ANN, EVE)
+        self.order("user rename", BOB, "rob@example.test")
+        before = self.archived_moment()
+        self.order("user rename", "rob@example.test", "robert@example.test")
+        self.order("user rename", EVE, "anne@example.test")
+        self.order("alias delete", EVE)
+        self.add_account(EVE)
+        self.replace_cluster("new", "--at", before)
+        self.assertEqual([self.login_result(EVE), self.login_result("rob@example.test")], ["UNAVAILABLE", "OK"])
+        self.assertIn(f"rename from {EVE}", self.confirm())
+        self.assertEqual(self.login_result(EVE), "CONTACTADMIN")
+
+    def test_a_suspension_binds_the_name_that_its_account_got_since(self) -> None:
+        before = self.archived_moment()
+        self.order("user rename", ANN, EVE)
+        self.order("user suspend", EVE)
+        self.replace_cluster("new", "--at", before)
+        self.add_account(EVE)
+        self.assertEqual(self.login_result(EVE), "UNAVAILABLE")
+        self.confirm()
+        self.assertEqual(self.login_result(EVE), "CONTACTADMIN")
+
+
 class Forced(LockoutCase, SetAsideCase):
     uses_etcd = True
 
@@ -90,6 +129,16 @@ class Forced(LockoutCase, SetAsideCase):
         self.change_password(BOB)
         self.replace_cluster("new")
         self.assert_only_ann_stays_out(NEW_PASSWORD)
+
+    def test_no_order_is_confirmed_while_a_wipe_of_etcd_has_stopped_the_archive(self) -> None:
+        self.flush()
+        self.etcd.wipe()
+        wait_until(lambda: any("/databases/" in it for it in self.etcd.contents()), "the record to be put back")
+        self.cluster.wait_healthy()
+        wait_until(lambda: "archive claim" in self.cluster.command("status").stdout, "the archive to stop")
+        self.assertIn("the archive lacks it", self.refusal("user suspend", ANN))
+        self.order("archive claim")
+        wait_until(lambda: self.cluster.command("user suspend", ANN).returncode == 0, "its confirmation")
 
 
 class LostFile(LockoutCase):

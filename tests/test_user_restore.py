@@ -170,7 +170,7 @@ class WaitingRestore(RestoreCase):
             # By then the restore has long been waiting for the archive.
             self.deliver([ANN])
             wait_until(lambda: any(it["lag_ms"] > 4000 for it in node.status()["archive"]["databases"]), "some lag", 60)
-            self.run_command("user delete", ANN)
+            self.assertIn("the order is in force", self.cluster.command("user delete", ANN).stderr)
             self.archive.reconnect()
         self.assertIn(b"has been deleted since", restore.result()[1])
         self.assertFalse(self.logs_in(ANN))

@@ -28,3 +28,15 @@ Tests: `test_orders_in_other_logs`. Each failed before.
 **Cost.** While the archive is away or unclaimed, each such order fails, although it takes effect. A restore reads each other history's log twice, and that before the parting once. That was not timed.
 
 Tests: `test_restored_lockouts`, `test_an_order_in_an_outage_of_the_archive_is_confirmed_only_once_it_outlasts_a_restore`.
+
+## Accounts and names from after the restored time
+
+The tester of the operator's tools found these, with `restore --at`.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A suspended account of a database that was added later logged in once it was added again | Only the restored database's later addresses were listed | So are those of each database that has had slots from it |
+| The next holder of a name read the former holder's mail, by LDAP | Names were not compared | A name that no longer leads to its account counts as an undone order, if another has it or the account is external |
+| A suspension did not bind the name that its account got later | Notes were made only for first addresses | The name's own database makes one too |
+
+Tests: `test_restored_lockouts.LaterAccountsAndNames`.

@@ -73,6 +73,7 @@ impl UndoneOrder {
                 Safeguard::Suspension => "suspension".into(),
                 Safeguard::Deletion => "deletion".into(),
                 Safeguard::LegalHold => "legal hold".into(),
+                Safeguard::GivenUpName(name) => format!("rename from {name}"),
                 Safeguard::Unknown => "unknown order".into(),
             },
         }
@@ -222,6 +223,7 @@ async fn find_lack(
     });
     Ok(match meaning {
         Meaning::FirstAddress(account) if revokes_nothing(note, &account) => Lack::Nothing,
+        Meaning::FirstAddress(account) if is_renamed_again(note, &account) => Lack::Nothing,
         Meaning::FirstAddress(account) => Lack::Order(Box::new(account)),
         _ if ended_deleted || note.is_for_name() => Lack::Nothing,
         Meaning::Unused => Lack::OrderAndAccount,
@@ -244,6 +246,10 @@ fn revokes_nothing(note: &SafeguardNote, account: &NamedAccount) -> bool {
     };
     let mut passwords = account.profile.access.app_passwords.iter();
     account.profile.account.password_hash != LOCKED_HASH && passwords.all(|it| it.name != *name)
+}
+
+fn is_renamed_again(note: &SafeguardNote, account: &NamedAccount) -> bool {
+    matches!(&note.safeguard, Safeguard::GivenUpName(name) if account.name().as_str() != name)
 }
 
 /// For a suspension or a hold.

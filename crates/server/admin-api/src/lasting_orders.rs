@@ -55,7 +55,9 @@ impl Admin {
             return Err(ApiError::OrderUnnoted(database));
         }
         let archive = host.archive().map(|it| it.0.ownership());
-        if archive.is_some_and(|it| it != Ownership::NoArchive) {
+        // A wiped coordinator knows of no archive, though one may be there to restore from.
+        if archive.is_some_and(|it| it != Ownership::NoArchive || self.coordinator.has_forgotten())
+        {
             let copies = host.copies(database).into_iter();
             let waits = Vec::from_iter(
                 copies.map(|it| Box::pin(await_archive(host, it, database, committed))),

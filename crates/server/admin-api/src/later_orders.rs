@@ -4,13 +4,14 @@ mod comparing;
 mod other_logs;
 mod restored_pages;
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
 use candor_cluster::{Layout, Safeguard, StorageSecret};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, Answer, Offline, Operation, Profile, Query, Refusal, Request};
-use candor_mail::{RetentionAnswer, RetentionQuery, Unanswered};
+use candor_mail::{Alias, RetentionAnswer, RetentionQuery, SlotTable, Unanswered};
 use candor_store::Epoch;
 
 use crate::user_restore::archived::Archived;
@@ -68,6 +69,21 @@ pub fn addresses(pages: &mut Offline, after: Option<&Address>) -> Result<Vec<Add
     }
 }
 
+fn slots(pages: &mut Offline) -> Result<Option<SlotTable>, Unanswered> {
+    match ask(pages, &Address::anyone(), Query::Slots)? {
+        Answer::Slots(report) => Ok(report.table),
+        _ => Err(unexpected()),
+    }
+}
+
+fn alias_at(pages: &mut Offline, address: &Address) -> Result<Option<Alias>, Unanswered> {
+    match ask(pages, address, Query::Profile(None)) {
+        Ok(Answer::Alias(alias)) => Ok(Some(alias)),
+        Ok(_) | Err(Unanswered::Refused(Refusal::NoSuchAccount)) => Ok(None),
+        Err(other) => Err(other),
+    }
+}
+
 impl AccountState {
     /// `None` if the address has no account.
     pub fn read(pages: &mut Offline, address: &Address) -> Result<Option<Self>, Unanswered> {
@@ -109,6 +125,9 @@ impl AccountState {
             Some(it) if it.incarnation.has_same_sessions(&then.incarnation) => None,
             Some(_) => Some(Safeguard::NewPassword),
         });
+        let is_renamed = now.is_some_and(|it| it.naming.name != then.naming.name);
+        let former = then.naming.name.as_ref().filter(|_| is_renamed);
+        orders.extend(former.map(|it| Safeguard::GivenUpName(it.to_string())));
         let kept = now.map_or(&[][..], |it| &it.access.app_passwords);
         let revoked = then
             .access
@@ -159,12 +178,27 @@ impl<'a> Latest<'a> {
         self.read(self.database, job).await
     }
 
+    /// Those of the database, and of all that have had slots from it.
     pub async fn addresses(&mut self) -> Result<Vec<Address>, ArchiveError> {
+        let (mut all, mut unread, mut read) = (Vec::new(), vec![self.database], BTreeSet::new());
+        while let Some(database) = unread.pop() {
+            if read.insert(database) {
+                all.extend(self.addresses_in(database).await?);
+                let runs = self
+                    .read(database, slots)
+                    .await?
+                    .into_iter()
+                    .flat_map(|it| it.runs);
+                unread.extend(runs.filter_map(|it| Some(it.1.handover?.owner)));
+            }
+        }
+        Ok(all)
+    }
+
+    async fn addresses_in(&mut self, database: DatabaseId) -> Result<Vec<Address>, ArchiveError> {
         let mut all = Vec::new();
         loop {
-            let next = self
-                .read(self.database, |it| addresses(it, all.last()))
-                .await?;
+            let next = self.read(database, |it| addresses(it, all.last())).await?;
             if next.is_empty() {
                 return Ok(all);
             }
@@ -176,22 +210,25 @@ impl<'a> Latest<'a> {
         &mut self,
         address: &Address,
     ) -> Result<Option<AccountState>, ArchiveError> {
+        let home = self.home_of(address).await?;
+        self.read(home, |it| AccountState::read(it, address)).await
+    }
+
+    async fn alias_at(&mut self, address: &Address) -> Result<Option<Alias>, ArchiveError> {
+        let home = self.home_of(address).await?;
+        self.read(home, |it| alias_at(it, address)).await
+    }
+
+    async fn home_of(&mut self, address: &Address) -> Result<DatabaseId, ArchiveError> {
         let (mut database, mut number) = (self.database, None);
         if self.begins_at_first_homes {
             database = Layout::first_home(address.slot().0, self.history.description().databases);
         }
         loop {
-            let state = self.read(database, |pages| match ask(pages, address, Query::Slots)? {
-                Answer::Slots(report) => Ok(report.table.map(|it| it.find(address.slot()).1)),
-                _ => Err(unexpected()),
-            });
-            let state = state.await?;
+            let table = self.read(database, slots).await?;
+            let state = table.map(|it| it.find(address.slot()).1);
             match state.and_then(|it| it.handover) {
-                _ if state.is_none_or(|it| it.is_own()) => {
-                    return self
-                        .read(database, |it| AccountState::read(it, address))
-                        .await;
-                }
+                _ if state.is_none_or(|it| it.is_own()) => return Ok(database),
                 Some(it) if Some(it.number) > number => {
                     (database, number) = (it.owner, Some(it.number))
                 }

@@ -3,17 +3,26 @@
 use std::collections::BTreeSet;
 
 use candor_archive::{ArchiveError, UnixMs};
-use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_cluster::{Layout, Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::{RestoredCopy, UndoneOrders};
+use candor_login::EXTERNAL;
 use candor_mail::Address;
 
 use super::other_logs::{self, OtherLog, Parting};
-use super::{AccountState, Latest, RestoredPages, addresses, snapshot, unless_damaged};
+use super::{
+    AccountState, Latest, RestoredPages, addresses, alias_at, slots, snapshot, unless_damaged,
+};
+
+#[derive(Default)]
+struct Found {
+    for_accounts: BTreeSet<(Address, Safeguard)>,
+    for_names: BTreeSet<(Address, Safeguard)>,
+}
 
 pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, ArchiveError> {
     let mut restored = RestoredPages::new(copy.disk, copy.config);
-    let (mut undone, mut orders) = (UndoneOrders::default(), BTreeSet::new());
+    let (mut undone, mut orders) = (UndoneOrders::default(), Found::default());
     for other in other_logs::find(&copy).await? {
         let Some(accounts) = all_addresses(&mut restored) else {
             undone.orders = Safeguards::unknown();
@@ -30,11 +39,17 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
                 undone.report.push(format!(
                     "its logins wait, since later passwords and suspensions cannot be read: {error}"
                 ));
-                orders.extend(accounts.into_iter().map(|it| (it, Safeguard::Unknown)));
+                orders
+                    .for_accounts
+                    .extend(accounts.into_iter().map(|it| (it, Safeguard::Unknown)));
             }
         }
     }
-    let named = orders.iter().map(|it| (&it.0, it.1 == Safeguard::Unknown));
+    let named = orders
+        .for_accounts
+        .iter()
+        .chain(&orders.for_names)
+        .map(|it| (&it.0, it.1 == Safeguard::Unknown));
     let do_all_wait = !undone.report.is_empty();
     for (account, is_unknown) in BTreeSet::from_iter(named) {
         let lack = match is_unknown {
@@ -46,10 +61,20 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
         };
         undone.report.push(format!("{account} {lack}"));
     }
-    let notes = orders.into_iter();
-    let notes =
-        notes.map(|(account, it)| SafeguardNote::undone_by_restore(account.to_string(), it));
-    undone.orders.notes = notes.collect();
+    let note = |(account, order): (Address, _)| {
+        SafeguardNote::undone_by_restore(account.to_string(), order)
+    };
+    let for_name = |it: (Address, _)| SafeguardNote {
+        name: Some(it.0.to_string()),
+        ..note(it)
+    };
+    let for_names = orders.for_names.into_iter().map(for_name);
+    undone.orders.notes = orders
+        .for_accounts
+        .into_iter()
+        .map(note)
+        .chain(for_names)
+        .collect();
     Ok(undone)
 }
 
@@ -68,21 +93,40 @@ async fn compare(
     accounts: &[Address],
     database: DatabaseId,
     other: &OtherLog,
-    undone: &mut BTreeSet<(Address, Safeguard)>,
+    undone: &mut Found,
 ) -> Result<(), ArchiveError> {
     let (mut latest, mut later) = (Latest::new(&other.history, database), Vec::new());
     match other.parting {
         Parting::BeforeGrowth => latest.begins_at_first_homes = true,
         _ => later = latest.addresses().await?,
     }
+    // The others are those of databases that are restored beside this one.
+    if let Some(Some(table)) = restored.read(slots) {
+        later.retain(|it| {
+            let state = table.find(it.slot()).1;
+            state.is_own() || state.held.is_some()
+        });
+    } else {
+        let first_count = other.history.description().databases;
+        later.retain(|it| Layout::first_home(it.slot().0, first_count) == database);
+    }
     let mut earlier = Earlier::open(other, database).await?;
     for address in BTreeSet::from_iter(accounts.iter().chain(&later)) {
         let now = latest.state_of(address).await?;
         let Some(then) = restored.read(|it| AccountState::read(it, address)) else {
-            undone.insert((address.clone(), Safeguard::Unknown));
+            undone
+                .for_accounts
+                .insert((address.clone(), Safeguard::Unknown));
             continue;
         };
         let (then, now) = (then.as_ref(), now.as_ref());
+        if then.is_none() && now.is_none() {
+            let orders = orders_for_name(restored, &mut latest, address).await?;
+            undone
+                .for_names
+                .extend(orders.into_iter().map(|it| (address.clone(), it)));
+            continue;
+        }
         let made_in = then.map(AccountState::created_in);
         let was_never_there =
             now.is_none() && other.parted_before.is_some_and(|it| made_in >= Some(it));
@@ -93,10 +137,52 @@ async fn compare(
                 now,
                 other.is_given_up,
             );
-            undone.extend(orders.into_iter().map(|it| (address.clone(), it)));
+            for order in orders {
+                if !is_harmless_rename(&mut latest, address, then, &order).await? {
+                    undone.for_accounts.insert((address.clone(), order));
+                }
+            }
         }
     }
     Ok(())
+}
+
+/// The suspension and hold of an account that has been renamed to `name` since. They bind one that is added under it.
+async fn orders_for_name(
+    restored: &mut RestoredPages<'_>,
+    latest: &mut Latest<'_>,
+    name: &Address,
+) -> Result<Vec<Safeguard>, ArchiveError> {
+    let alias = latest
+        .alias_at(name)
+        .await?
+        .filter(|it| it.claimed_at.is_some());
+    let Some(alias) = alias.filter(|_| restored.read(|it| alias_at(it, name)).flatten().is_none())
+    else {
+        return Ok(Vec::new());
+    };
+    let holder = latest.state_of(&alias.account).await?;
+    let holder = holder.filter(|it| it.profile.naming.name.as_ref() == Some(name));
+    Ok(AccountState::orders_between(None, holder.as_ref()))
+}
+
+/// LDAP and tokens go by the name, so its next holder would get into the account that has it again.
+async fn is_harmless_rename(
+    latest: &mut Latest<'_>,
+    address: &Address,
+    then: Option<&AccountState>,
+    order: &Safeguard,
+) -> Result<bool, ArchiveError> {
+    let (Safeguard::GivenUpName(_), Some(then)) = (order, then) else {
+        return Ok(false);
+    };
+    let name = then.profile.naming.name.as_ref().unwrap_or(address);
+    Ok(match latest.alias_at(name).await? {
+        Some(alias) => alias.account == *address,
+        None => {
+            then.profile.account.password_hash != EXTERNAL && latest.state_of(name).await?.is_none()
+        }
+    })
 }
 
 /// The other log's accounts, or one of them, as far back as the archive tells.

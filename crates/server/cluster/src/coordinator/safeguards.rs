@@ -31,6 +31,8 @@ pub enum Safeguard {
     Suspension,
     Deletion,
     LegalHold,
+    /// A restore has given the account this name again, which may be another person's by now.
+    GivenUpName(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
 }
