@@ -308,7 +308,8 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 (*selected, self.has_logged_out) = (None, true);
                 Ok(Done::Plainly)
             }
-            (Command::Noop, _) if selected.is_none() => Ok(Done::Plainly),
+            (Command::Noop, Some(user)) if selected.is_none() => Box::pin(user.check_login()).await,
+            (Command::Noop, None) => Ok(Done::Plainly),
             (Command::Id((client, app)), user) => {
                 if client.is_some() && user.is_none() {
                     self.login.name_client(client);

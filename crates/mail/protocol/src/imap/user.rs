@@ -1,5 +1,6 @@
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use candor_events::Client;
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
@@ -7,13 +8,15 @@ use candor_mail::{Namespace, Query, Watch};
 use tokio::time::Instant;
 
 use super::connection::{Connection, Fetcher};
-use super::outcome::Failure;
+use super::outcome::{Done, Failure, Outcome};
 use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::recording::Recorded;
 use super::view::View;
 use crate::contained::uncontained;
 use crate::{MailService, Transport};
+
+const LOGIN_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The way to the mail of the account that has logged in, and to no other's.
 #[derive(Clone)]
@@ -198,6 +201,19 @@ impl<S: MailService> User<S> {
             incarnation: Some(self.incarnation),
             operation,
             watch: view.map(View::watch),
+        }
+    }
+
+    /// For a command that tells nothing, and so need not wait long for a database that is away.
+    pub async fn check_login(&self) -> Outcome {
+        let call = self.call(self.request(Operation::Query(Query::Nothing), None), 0);
+        let refusal = tokio::time::timeout(LOGIN_CHECK_TIMEOUT, call)
+            .await
+            .ok()
+            .and_then(Result::err);
+        match refusal.map(Failure::from) {
+            Some(failure) if failure.ends_session() => Err(failure),
+            _ => Ok(Done::Plainly),
         }
     }
 

@@ -257,6 +257,10 @@ impl<S: MailService> Maildrop<S> {
         self.call(Operation::Change(change)).await.map(drop)
     }
 
+    pub async fn check_login(&self) -> Result<(), Refusal> {
+        self.ask(Query::Nothing).await.map(drop)
+    }
+
     async fn ask(&self, query: Query) -> Result<Answer, Refusal> {
         self.call(Operation::Query(query)).await
     }

@@ -50,6 +50,10 @@ impl<T: Transport, S: MailService> Transaction<'_, T, S> {
         if let Some(wanted) = Wanted::by(command, self.maildrop) {
             return self.retrieve(wanted?).await;
         }
+        // These two tell nothing, and take effect only at QUIT.
+        if !matches!(command, MailCommand::Dele(_) | MailCommand::Rset) {
+            self.maildrop.check_login().await?;
+        }
         match command {
             MailCommand::List(only) => return self.list(only, false).await,
             MailCommand::Uidl(only) => {

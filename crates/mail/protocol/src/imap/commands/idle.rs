@@ -1,7 +1,5 @@
 //! IDLE: tells the selected folder's news as it happens, until the client says DONE.
 
-use std::convert::Infallible;
-use std::future::pending;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::time::Duration;
@@ -47,16 +45,30 @@ pub async fn idle(
             };
             push_until_line(selection, &mut wait).await?
         }
-        None => {
-            let ControlFlow::Break(line) = wait
-                .for_line_or(connection, pin!(pending::<Infallible>()))
-                .await?;
-            line
-        }
+        None => match wait
+            .for_line_or(connection, Box::pin(end_of_login(user)).as_mut())
+            .await?
+        {
+            ControlFlow::Break(line) => line,
+            ControlFlow::Continue(failure) => return Err(failure),
+        },
     };
     match line.eq_ignore_ascii_case(b"DONE") {
         true => Ok(Done::Plainly),
         false => Err(Failure::Bad("Expected DONE")),
+    }
+}
+
+/// With no folder selected, the only news is that the client has been locked out.
+async fn end_of_login(user: &User<impl Push>) -> Failure {
+    let mut lookout = user.service.lookout(&user.account);
+    loop {
+        let request = user.request(Operation::Query(Query::Nothing), None);
+        match Box::pin(lookout.call(request)).await.map_err(Failure::from) {
+            Ok(_) => lookout.stirred().await,
+            Err(failure) if failure.ends_session() => return failure,
+            Err(_) => tokio::time::sleep(LAST_RETRY).await,
+        }
     }
 }
 
