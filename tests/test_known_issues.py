@@ -54,45 +54,6 @@ class RemovedNode(Fleet, Moves, ClusterCase):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.starting), 20))
 
 
-class MissedRemoval(Fleet, Moves, ClusterCase):
-    uses_etcd = True
-
-    def setUp(self):
-        super().setUp()
-        test_members.MissedRemoval.start_both_alone(self)
-
-    # Known issue: nobody that knows of the removal can be reached.
-    @unittest.expectedFailure
-    def test_a_removed_node_gets_no_link_to_one_that_missed_its_removal(self):
-        self.assertFalse(happens(lambda: self.removed.id in linked(self.away), 60))
-
-
-class SharedSecrets(Fleet, Moves, ClusterCase):
-    uses_etcd = True
-
-    def setUp(self):
-        super().setUp()
-        self.start(nodes=4, databases=1, users=1).wait_healthy()
-        for node in self.cluster.nodes:
-            config = Path(node.entry["config"])
-            shared = f'admin_token = "{node.token}"'
-            text, count = re.subn(r"(?ms)^admin_token = .*?^\]$", shared, config.read_text())
-            self.assertEqual(count, 1)
-            config.write_text(text)
-            node.kill()
-            node.start()
-        self.cluster.wait_healthy()
-        (removed,) = self.strangers()
-        self.succeed("node drain", removed.id, "--wait")
-        self.succeed("node remove", removed.id, "--accept-shared-secrets")
-        self.code, _ = self.cluster.others(removed)[0].http("GET", "/v1/status", f"Bearer {removed.token}")
-
-    # Known issue: an earlier release gave all nodes the same, and only the operator can change it.
-    @unittest.expectedFailure
-    def test_a_token_that_a_removed_node_shared_opens_nothing(self):
-        self.assertEqual(self.code, 401)
-
-
 class LoneActive(Moves, ClusterCase):
     uses_etcd = True
 

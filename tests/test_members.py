@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 import tomllib
 from pathlib import Path
 
@@ -172,7 +173,9 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.removed.kill()
         self.away.kill()
         self.succeed("node drain", self.removed.id, "--wait")
-        self.assertRegex(self.succeed("node remove", self.removed.id), rf"No answer from [^.]*{self.away.id}")
+        unconfirmed = self.cluster.command("node remove", self.removed.id)
+        self.assertEqual(unconfirmed.returncode, 1)
+        self.assertIn(f"nodes [{self.away.id}] have not saved that", unconfirmed.stderr)
         members, note = others[0].data / "members", f'"removed":[{self.removed.id}]'
         wait_until(lambda: members.exists() and note in members.read_text(), "the file")
         for node in (*others, self.etcd):
@@ -180,6 +183,30 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.away.start()
         self.removed.start()
         return others
+
+    def test_once_the_removal_is_confirmed_the_node_that_was_away_gives_no_link(self):
+        others = self.start_both_alone()
+        self.removed.kill()
+        for it in (self.etcd, *others):
+            it.start()
+        wait_until(lambda: self.cluster.command("node remove", self.removed.id).returncode == 0, "its confirmation")
+        for it in (self.away, *others, self.etcd):
+            it.kill()
+        for node in (self.away, self.removed):
+            node.start()
+        for _ in range(30):
+            self.assertNotIn(self.removed.id, linked(self.away))
+            self.assertNotIn(self.away.id, linked(self.removed))
+            time.sleep(0.1)
+
+    def test_a_node_that_stays_away_is_given_up_by_removing_it_too(self):
+        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        first, second = self.strangers()
+        for node in (first, second):
+            node.kill()
+            self.succeed("node drain", node.id, "--wait")
+        codes = [self.cluster.command("node remove", it.id).returncode for it in (first, second, first)]
+        self.assertEqual(codes, [1, 0, 0])
 
     def test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered(self):
         informed = self.start_both_alone()
@@ -263,11 +290,12 @@ class Dev(Fleet, ClusterCase):
             first.lmtp().deliver(user, mail.message("hello"))
         self.succeed("node add", f"127.0.0.1:{claim_ports()}")
         self.succeed("node drain", 2, "--wait")
-        self.succeed("node remove", 2)
+        self.assertIn("nodes [5] have not saved that", self.cluster.command("node remove", 2).stderr)
         wait_until(lambda: not is_running(self.cluster.node(2).pid), "the removed node to stop")
         self.cluster.stop()
         self.cluster.start()
         self.assertEqual([node.id for node in self.cluster.nodes], [1, 3, 4, 5])
+        wait_until(lambda: self.cluster.command("node remove", 2).returncode == 0, "the removal's confirmation")
         self.succeed("rebalance", "--wait")
         self.assertEqual(self.copies_by_node(), {1: 3, 3: 3, 4: 3, 5: 3})
         for user in users:

@@ -1,15 +1,32 @@
-"""Removing a node whose config has a secret that the removal does not end."""
+"""Removing a node whose config has a secret that the others have too."""
 
+import json
 import re
+import tomllib
+import unittest
+from pathlib import Path
 
 from harness.case import ClusterCase
+from harness.cluster import candor
 from harness.fleet import Fleet
-from harness.system import wait_until
+from harness.system import is_running, wait_until
+from test_known_issues import happens
 from test_link_keys import restart_with, without_link_keys
 from test_moves import Moves
+from test_tokens import token_in
+
+FORGED = {"name": "forged", "role": "admin", "created_unix_seconds": 0}
 
 
-class SharedSecrets(Fleet, Moves, ClusterCase):
+def opens(node, token):
+    return node.http("GET", "/v1/token", f"Bearer {token}")[0] == 200
+
+
+def secrets_of(node):
+    return tomllib.loads(Path(node.entry["config"]).read_text())["cluster"]
+
+
+class RemovalCase(Fleet, Moves, ClusterCase):
     uses_etcd = True
 
     def setUp(self):
@@ -17,13 +34,16 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         self.start(nodes=4, databases=1, users=1).wait_healthy()
         (self.leaving,) = self.strangers()
         self.succeed("node drain", self.leaving.id, "--wait")
+        self.staying = self.cluster.others(self.leaving)
 
+
+class SharedSecrets(RemovalCase):
     def restart_all(self, edit):
         for node in self.cluster.nodes:
             restart_with(node, edit)
         self.cluster.wait_healthy()
 
-    def assert_needs_consent(self, secret):
+    def assert_refused_for(self, secret):
         def refusal():
             done = self.cluster.command("node remove", self.leaving.id)
             self.assertEqual(done.returncode, 1, done.stdout)
@@ -32,13 +52,63 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         # Just after a restart there may be another reason too.
         self.assertIn(secret, wait_until(refusal, "that refusal"))
         self.assertIn(self.leaving.id, self.racks())
-        self.succeed("node remove", self.leaving.id, "--accept-shared-secrets")
 
-    def test_a_node_that_would_keep_a_shared_token_is_removed_only_with_consent(self):
-        shared = f'admin_token = "{self.leaving.token}"'
-        self.restart_all(lambda text: re.sub(r"(?ms)^admin_token = .*?^\]$", shared, text))
-        self.assert_needs_consent("admin_token")
+    def test_a_shared_token_is_replaced_with_consent_and_then_opens_nothing(self):
+        old = self.leaving.token
+        self.restart_all(lambda text: re.sub(r"(?ms)^admin_token = .*?^\]$", f'admin_token = "{old}"', text))
+        self.assert_refused_for("admin_token")
+        said = self.succeed("node remove", self.leaving.id, "--accept-shared-secrets")
+        new = re.search("[0-9a-f]{48}", said)[0]
 
-    def test_a_node_that_could_pass_for_another_is_removed_only_with_consent(self):
+        def assert_only_the_new_one_opens():
+            self.assertEqual([(opens(it, old), opens(it, new)) for it in self.staying], [(False, True)] * 3)
+
+        assert_only_the_new_one_opens()
+        self.succeed("node remove", self.leaving.id)
+        candor("user", "list", "--config", self.staying[0].entry["config"], "--token", new).check_returncode()
+        for it in (*self.staying, self.etcd):
+            it.kill()
+        self.staying[0].replace_disk()
+        for node in self.staying:
+            node.token = new
+            node.start()
+        wait_until(lambda: opens(self.staying[0], new), "the emptied node to hear from the others")
+        assert_only_the_new_one_opens()
+
+    def test_a_node_that_could_pass_for_another_is_not_removed(self):
         self.restart_all(without_link_keys)
-        self.assert_needs_consent("link_key")
+        self.assert_refused_for("link_key")
+        self.assertEqual(self.cluster.command("node remove", self.leaving.id, "--accept-shared-secrets").returncode, 1)
+
+
+class RemovedHost(RemovalCase):
+    def setUp(self):
+        super().setUp()
+        self.succeed("token add", "anna", "--role", "admin")
+        self.succeed("node remove", self.leaving.id)
+
+    def edit_members_in_etcd(self, edit):
+        [(key, text)] = [it for it in self.etcd.contents().items() if "named_tokens" in it[1]]
+        record = json.loads(text)
+        edit(next(it for it in record.values() if isinstance(it, dict) and "members" in it)["members"])
+        self.etcd.ask("put", key, json.dumps(record))
+
+    def test_a_token_that_only_etcd_lists_opens_nothing(self):
+        token, known = token_in(self.leaving.entry["config"]), dict(secrets_of(self.leaving)["token_hashes"])
+        as_operators = [[[0, known[0]], [0, known[self.leaving.id]]]]
+        self.edit_members_in_etcd(lambda it: it.update(reissued=as_operators))
+        self.edit_members_in_etcd(lambda it: it["named_tokens"].update({"0" * 64: FORGED}))
+        for node in self.staying:
+            self.assertEqual([it["name"] for it in node.admin("GET", "/v1/tokens")["tokens"]], ["anna"])
+            self.assertFalse(opens(node, token))
+
+    # Known issue: it can stop the mail until the operator revokes its key in etcd.
+    @unittest.expectedFailure
+    def test_what_it_writes_to_etcd_stops_no_node(self):
+        self.edit_members_in_etcd(lambda it: it["removed"].append(self.staying[0].id))
+        self.assertFalse(happens(lambda: not is_running(self.staying[0].pid), 120))
+
+    # Known issue: every stored block has a tag under that secret.
+    @unittest.expectedFailure
+    def test_its_storage_secret_is_no_longer_in_use(self):
+        self.assertNotEqual(secrets_of(self.leaving)["storage_secret"], secrets_of(self.staying[0])["storage_secret"])

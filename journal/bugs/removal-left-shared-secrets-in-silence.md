@@ -6,10 +6,12 @@
 
 **Cause.** The removal never looked at which secrets are shared.
 
-**Fix.** It is refused until each node has its own token and key. `--accept-shared-secrets` is for a host whose config has been wiped.
+**Fix.** It is refused until each node has its own token and key. At first `--accept-shared-secrets` overrode that, and left the secrets valid.
+Now the flag replaces the shared token. The command draws a new one, prints it, and sends only its hash, so a lost answer locks nobody out. Every node saves the
+revocation before the command succeeds, and one with a shared token asks its peers for revocations after a start. Nothing overrides the lack of link keys.
 
-**Cost.** On such clusters, a script that removes nodes needs the flag.
+**Cost.** On such clusters, scripts need the new token after a removal, and cleartext links need keys before one.
 
-**Left.** With the flag, [the shared secret still opens the cluster](removed-node-keeps-the-admin-token.md). The check reads only the config of the node that answers, so finish a change of tokens on all nodes first.
+**Left.** Only the nodes that answer tell of their tokens. The command fails while one does not, and its repeat looks again.
 
-**Tests.** `test_shared_secrets.py`.
+**Tests.** `test_shared_secrets.SharedSecrets`.

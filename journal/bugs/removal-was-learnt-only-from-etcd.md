@@ -12,19 +12,22 @@ Making no link until etcd answers would stop a restarted node from passing mail 
 
 **Cost.** A new question, four a second from each node while it lacks etcd.
 
-**Test.** `test_a_node_without_etcd_learns_of_a_removal_from_a_peer`. `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` is expected to fail.
+**Test.** `test_a_node_without_etcd_learns_of_a_removal_from_a_peer`.
 
 **Narrowed later.** The link is needed to ask who was removed, so it stays. But in a cluster of more than three, a node that has started carries no mail over any link, and takes no other node's token,
 until etcd has admitted it or a majority has answered. A restarted node in a minority without etcd therefore passes nothing on.
 Test: `test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered`. A node that kept running while it was cut off from etcd and from all who know is as before.
 
-## Why the rest stays
+## Closing the rest
 
 | Option | Outcome |
 |---|---|
 | No link until etcd has admitted the node | Built, in commit 26cac511. The expected failure then passes. But a node that restarts during an outage of etcd passed on no delivery in 30 s, with all four peers up. Today that whole test takes 4 s. The link that it forbids carries no mail and no token, and a node that kept running is not helped. Not adopted |
 | Trust a peer only for a time after hearing etcd or a majority | Not built. Two copies in a minority would stop serving without etcd, and a removal within that time is still missed |
 | Remove a node only once all others have confirmed it | Not built. Of two dead nodes neither could be removed, and dead nodes count against the quorum |
-| **`node remove` names the nodes that are down** | Built. It had said without a condition that the keys open nothing |
+| `node remove` names the nodes that are down | Built first. But it still succeeded |
+| **Remove the node at once, but succeed only once all others have saved that** | Built. Of two dead nodes, the first removal fails, the second succeeds, and so does the repeat of the first |
 
-A node that no word has reached is in the state of a run without the removal, in which it must serve that peer. So this is in the fault model.
+**Cost.** `node remove` fails while any other node is down, or was added and has not run yet. Before `upgrade finish` it cannot ask, and is as before.
+
+**Tests.** `test_members.MissedRemoval`.

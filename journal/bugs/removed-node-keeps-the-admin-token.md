@@ -14,8 +14,7 @@ One whose disk hangs at its start refuses other nodes' tokens, after 15 s.
 
 **Wrong guesses.** That no fix was possible. And that configs could hold only a hash: `candor status --config node1.toml` would then not work on the hosts.
 
-**Still open** where all configs have the same token (`test_a_token_that_a_removed_node_shared_opens_nothing`). A request from the removed host then has the same bytes as one from the operator's scripts,
-and nodes do not write their configs. [The operator can change them](../../docs/operating/tls.md#renewing). The removed disk also has `peer_secret`, `storage_secret` and the key for etcd.
+A token that all configs share is [replaced at the removal](removal-left-shared-secrets-in-silence.md).
 
 ## Three bugs of that fix
 

@@ -10,6 +10,6 @@
 
 **What stays.** A node that missed the removal, and cannot reach etcd, still links. That lasts until a peer tells it (`removal-was-learnt-only-from-etcd.md`). The removed node's
 certificate needs no revoking, since it is good for one number only. Its config has the secrets that all nodes share. Only the operator can change
-those, since the product does not write configs: [fleet.md](../../docs/operating/fleet.md). Both have a test in `test_known_issues` that is expected to fail.
+those, since the product does not write configs: [fleet.md](../../docs/operating/fleet.md).
 
 **Test.** `test_it_gets_no_link_to_a_node_that_is_starting`.

@@ -39,7 +39,7 @@ pub struct Target {
         value_delimiter = ','
     )]
     admin: Vec<String>,
-    /// The admin token, to go with --admin. `node add` takes the operator's with --config too
+    /// The admin token, to go with --admin. With --config it replaces one that all nodes share, and `node add` takes the operator's
     #[arg(long, global = true, env = "CANDOR_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// The cluster's CA, to go with --admin. Without it, a remote address must start with http://
@@ -80,6 +80,12 @@ impl Target {
         self.dir.as_deref()
     }
 
+    /// The folder of `candor dev` that names the cluster, if one does.
+    pub fn dev_dir(&self) -> Option<&Path> {
+        let is_default = self.config.is_none() && self.admin.is_empty();
+        self.dir().or(is_default.then_some(DEFAULT_DIR.as_ref()))
+    }
+
     /// A config has only its node's token. The operator's is given, or lies where `init` wrote it.
     pub fn operators_client(&self, ca_key: Option<&Path>) -> anyhow::Result<Client> {
         let client = self.client()?;
@@ -109,13 +115,19 @@ impl Target {
             let Config {
                 node, cluster, tls, ..
             } = Config::load(file)?;
+            // A removal may have replaced a token that all nodes shared.
+            let given = self.token().filter(|_| !cluster.lists_own_token());
             let mut members: Vec<_> = cluster.members.into_iter().collect();
             members.sort_by_key(|(id, _)| *id != node);
             // A file without a CA is valid only if it allows the admin API in the clear.
             let ca = tls.node.map(|files| files.ca);
             let scheme = if ca.is_some() { "https" } else { "http" };
             let addresses = (members.iter()).map(|(_, it)| format!("{scheme}://{}", it.admin));
-            return Client::new(addresses, &cluster.keys.admin_token, ca.as_deref());
+            return Client::new(
+                addresses,
+                given.unwrap_or(&cluster.keys.admin_token),
+                ca.as_deref(),
+            );
         }
         if self.dir.is_none() && !self.admin.is_empty() {
             let token = (self.token.as_ref()).context("--admin needs --token, or CANDOR_TOKEN")?;

@@ -1,22 +1,19 @@
-//! `candor node add` and `candor node remove`.
+//! `candor node add`.
 
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
-use candor_admin_api::members::{Added, Removal};
-use candor_admin_api::status::ClusterStatus;
+use candor_admin_api::members::Added;
 use candor_config::Config;
 use candor_config::certificates;
 use candor_process::files;
 use candor_process::say;
-use candor_replica::NodeId;
 use candor_tls::{Authority, PairFiles};
 use reqwest::Method;
 
-use super::client::{Client, Target};
+use super::client::Target;
 use super::init::{Host, parse_host};
 use super::listeners::{self, host_of};
-use super::words::name_nodes;
 use crate::dev::{DEFAULT_DIR, Manifest};
 
 #[derive(clap::Args)]
@@ -156,28 +153,4 @@ fn has_public_certificates(config: &Config) -> bool {
     folder.is_some_and(|it| {
         !config.tls.sni.is_empty() || config.tls.mail != certificates::tls_files(it).mail
     })
-}
-
-pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::Result<()> {
-    let path = ["nodes", &node.to_string()];
-    client.change(Method::DELETE, &path, &removal).await?;
-    say(format_args!(
-        "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
-         are. Its own token and keys now open nothing. But its disks hold mail, and its config holds \
-         secrets that the nodes share, so wipe both, and revoke its key in etcd. If you cannot wipe \
-         them, see docs/operating/tls.md."
-    ));
-    // This fails if the node that answers has just removed itself.
-    if let Ok(status) = client.read::<ClusterStatus>(&["status"], &()).await {
-        let absent = status.nodes.iter().filter(|it| !it.up && it.id != node);
-        let absent = Vec::from_iter(absent.map(|it| it.id));
-        if !absent.is_empty() {
-            say(format_args!(
-                "No answer from {}. A node that runs cut off from etcd and the others still trusts \
-                 node {node}, until it reaches one of them.",
-                name_nodes(&absent)
-            ));
-        }
-    }
-    Ok(())
 }

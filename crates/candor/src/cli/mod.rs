@@ -28,6 +28,7 @@ mod moves;
 mod node;
 mod put_back;
 mod quarantine;
+mod removal;
 pub mod restore;
 mod restore_plan;
 mod restored_growth;

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use candor_admin_api::members::Removal;
 use candor_admin_api::nodes::Move;
 use candor_config::Config;
 use candor_process::say;
@@ -26,9 +25,9 @@ pub enum Command {
         // journal/bugs/node-with-a-last-source-was-removed.md.
         #[arg(long)]
         abandon_old_copies: bool,
-        /// Even if it shares a token or a secret with the other nodes, which goes on letting it in
-        // Saves giving each node its own. Off, since whoever gets the host could then read all mail.
-        // Give it once its config is wiped. Nothing was measured:
+        /// If all nodes share an admin_token, end that, and print the new one that replaces it
+        // Saves giving each node its own. Off, since every script then needs the new token.
+        // Give it if you cannot restart the nodes. Nothing was measured:
         // journal/bugs/removal-left-shared-secrets-in-silence.md.
         #[arg(long)]
         accept_shared_secrets: bool,
@@ -73,11 +72,13 @@ impl Command {
                 accept_shared_secrets,
                 target,
             } => {
-                let removal = Removal {
+                super::removal::remove(
+                    &target,
+                    NodeId(node),
                     abandon_old_copies,
                     accept_shared_secrets,
-                };
-                members::remove(&target.client()?, NodeId(node), removal).await
+                )
+                .await
             }
             Self::Drain { node, order } => order.drain(NodeId(node)).await,
             Self::SafeToStop { node, target } => {

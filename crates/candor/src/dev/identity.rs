@@ -92,6 +92,12 @@ impl Identity {
             .with_context(|| format!("cannot write {}", file.display()))
     }
 
+    pub fn replace_token(dir: &Path, token: &str) -> anyhow::Result<()> {
+        let mut stored: Self = serde_json::from_str(&candor_text::read_settings(&dir.join(FILE))?)?;
+        stored.keys.admin_token = token.into();
+        stored.save(dir)
+    }
+
     pub fn rack_of(&self, node: NodeId) -> Option<String> {
         let before = (node.0 - 1) * u32::from(self.racks?) / u32::from(self.nodes);
         Some(format!("rack{}", before + 1))

@@ -37,6 +37,10 @@ pub enum ApiError {
     )]
     RevocationUnsaved,
     #[error(
+        "node {0} is removed, but nodes {1:?} have not saved that, and may still trust it. Start them, or remove them too. Then repeat this"
+    )]
+    RemovalUnsaved(NodeId, Vec<u32>),
+    #[error(
         "the order is in force, but etcd is away, so a forcing of database {0} could undo it unseen. Repeat it once etcd is back"
     )]
     OrderUnnoted(DatabaseId),
@@ -197,6 +201,7 @@ impl IntoResponse for ApiError {
             | Self::RevocationUnsaved
             | Self::OrderUnnoted(_)
             | Self::OrderUnarchived
+            | Self::RemovalUnsaved(..)
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });

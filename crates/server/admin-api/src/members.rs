@@ -1,18 +1,14 @@
-//! Adds a node to the cluster, or removes one.
+//! Adds a node to the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use candor_cluster::{LinkKey, Member, Membership, Orders, PublicLinkKey, TokenHash};
 use candor_config::{check_host_and_port, check_rack_name, new_token, token_hash};
-use candor_disk::DatabaseId;
-use candor_host::Host;
-use candor_planner::COPIES;
 use candor_replica::NodeId;
-use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -50,7 +46,9 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
     // First, so that any connection which this takes is older than the answers.
-    overseer.learn(&admin.coordinator.orders().await?.members);
+    let listed = admin.coordinator.orders().await?.members;
+    overseer.learn(&listed);
+    admin.events.gather_tokens_of(&listed).await;
     let host = admin.host();
     let told = host.highest_node_number().await;
     let moved = moved_away_from(&admin, &member).await?;
@@ -107,6 +105,15 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     };
     let orders = admin.coordinator.change_orders(change).await?;
     overseer.learn(&orders.members);
+    if let Some(hash) = token.as_ref().map(|it| token_hash(id, it)) {
+        let reissued = orders.members.reissued.iter().filter(|it| it.1 == hash);
+        let made = Membership {
+            reissued: reissued.cloned().collect(),
+            token_hashes: [hash.clone()].into(),
+            ..Membership::default()
+        };
+        admin.events.vouch_for(&made).await;
+    }
     let (mut nodes, first) = (overseer.members(), &admin.host().layout().nodes);
     nodes.retain(|id, _| first.contains(id) || !orders.members.removed.contains(id));
     let token = token.map(|admin_token| {
@@ -172,98 +179,4 @@ async fn moved_away_from(admin: &Admin, member: &Member) -> Result<Vec<NodeId>, 
 fn random_skip() -> u32 {
     let random = getrandom::u32().expect("the operating system supplies random bytes");
     SKIPS.start + random % (SKIPS.end - SKIPS.start)
-}
-
-/// A wiped or restored coordinator does not know where the copies are, until an active says so.
-fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
-    let record = host.assignment(database).map(|it| it.as_of(generation));
-    record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
-}
-
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Removal {
-    /// Even if a copy that has moved away from the node may be the last source of a page.
-    #[serde(default)]
-    pub abandon_old_copies: bool,
-    /// Even if a secret in the node's config goes on opening the cluster.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub accept_shared_secrets: bool,
-}
-
-/// How the node would get in after its removal, as far as the nodes that answer know, and the remedy.
-async fn lasting_access(admin: &Admin, node: NodeId) -> Option<&'static str> {
-    let (nodes, keys) = (admin.host().nodes(), admin.host().keyring().public_keys());
-    let lacks_key = |other: &NodeId| *other != node && keys.iter().all(|it| it.0 != *other);
-    if !admin.overseer.has_own_token() || admin.events.is_shared_token_in_use(node).await {
-        Some("its admin_token is the one that all nodes share. Give each node its own")
-    } else if admin.has_cleartext_links && nodes.iter().any(lacks_key) {
-        Some("with peer_secret it can pass for any node that has no link_key. Give each node one")
-    } else {
-        None
-    }
-}
-
-/// Only a node without copies can go. Its process stops once it hears of this.
-pub(super) async fn remove(
-    State(admin): Shared,
-    Path(id): Path<u32>,
-    body: Bytes,
-) -> Result<Json<Orders>, ApiError> {
-    let (host, node) = (admin.host(), NodeId(id));
-    let removal = parse_body::<Option<Removal>>(&body)?.unwrap_or_default();
-    if !admin.overseer.members().contains_key(&node) {
-        return Err(ApiError::NoSuchNode(node));
-    }
-    let generation = admin.coordinator.generation().await?;
-    let is_placed = |database| is_placed(host, database, generation);
-    let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
-    let needed = match host.layout().database_ids().all(has_left) {
-        _ if removal.abandon_old_copies => None,
-        true => admin.readings.need_of(host, node).await,
-        false => Some(format!("node {node} had a copy a moment ago; try again")),
-    };
-    let access = lasting_access(&admin, node)
-        .await
-        .filter(|_| !removal.accept_shared_secrets);
-    let change = |orders: &mut Orders| {
-        orders.recall(&admin.overseer.membership());
-        if orders.members.removed.contains(&node) {
-            return Ok(());
-        }
-        let databases = host.layout().database_ids();
-        let copies = databases.filter(|&it| host.hosts(it).contains(&node));
-        let in_doubt = host.layout().database_ids().find(|&it| !is_placed(it));
-        let mut others = host.nodes().to_vec();
-        others.retain(|it| *it != node && !orders.members.removed.contains(it));
-        let why = match copies.count() {
-            _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
-            0 if let Some(database) = in_doubt => format!(
-                "node {node} may have a copy of database {database}, which has not been online since \
-                 the coordinator was made or restored; bring that online first"
-            ),
-            0 if let Some(why) = &needed => format!(
-                "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
-            ),
-            0 if let Some(how) = access => format!(
-                "node {node} would keep its access, since {how}, as docs/operating/tls.md says. \
-                 Or wipe its config, and repeat this with --accept-shared-secrets"
-            ),
-            // While it is not draining, the planner may be sending it a copy just now.
-            0 if orders.set_draining(node, false) => {
-                orders.members.removed.insert(node);
-                return Ok(());
-            }
-            0 => format!("node {node} may still be given copies; drain it first"),
-            copies => format!("node {node} has copies of {copies} databases; drain it first"),
-        };
-        Err(ApiError::Misplaced(why))
-    };
-    let orders = admin.coordinator.change_orders(change).await?;
-    // A node that removes itself hears of it from the coordinator, most often after this answer.
-    if node != host.me() {
-        admin.overseer.learn(&orders.members);
-        admin.overseer.await_saved_removal(node).await;
-    }
-    Ok(Json(orders))
 }

@@ -71,6 +71,16 @@ impl Admin {
         needed: Role,
     ) -> Result<(Holder, Result<(), ApiError>), ApiError> {
         let surely = |name, role| Ok((Holder { name, role }, Ok(())));
+        if self.overseer.shared_token().is_some() {
+            self.events.gather_tokens_after_start().await;
+        }
+        let hash = token_hash(OPERATOR, token).1;
+        let is_listed = |members: &Membership| members.token_hashes.iter().any(|it| it.1 == hash);
+        if is_listed(&self.coordinator.seen_orders().borrow().members)
+            && !is_listed(&self.overseer.membership())
+        {
+            self.events.gather_tokens().await;
+        }
         match self.overseer.holder_of(token).await {
             Some(OPERATOR) => return surely("the operator".into(), Role::Operator),
             Some(node) => return surely(format!("node {node}"), Role::Admin),
@@ -81,16 +91,28 @@ impl Admin {
         let is_looking = needed == Role::ReadOnly;
         let is_current =
             (!is_looking || self.coordinator.is_reachable()) && self.recheck_tokens().await;
-        let (hash, seals) = (
-            token_hash(OPERATOR, token).1,
-            self.overseer.operator_seals(),
-        );
-        let mut keys = seals.iter().map(|it| sealed(it, &hash)).chain(
-            self.overseer
-                .has_seal_of_older_tokens()
-                .then(|| hash.clone()),
-        );
-        let known = keys.find_map(|it| self.overseer.named_token(&it));
+        let seals = self.overseer.operator_seals();
+        let older = self
+            .overseer
+            .has_seal_of_older_tokens()
+            .then(|| hash.clone());
+        let keys = Vec::from_iter(seals.iter().map(|it| sealed(it, &hash)).chain(older));
+        let find = || keys.iter().find_map(|it| self.overseer.named_token(it));
+        let is_listed = |key| {
+            matches!(
+                self.coordinator
+                    .seen_orders()
+                    .borrow()
+                    .members
+                    .named_tokens
+                    .get(key),
+                Some(Some(_))
+            )
+        };
+        if find().is_none() && keys.iter().any(is_listed) {
+            self.events.gather_tokens().await;
+        }
+        let known = find();
         let NamedToken { name, role, .. } = known.ok_or(ApiError::BadToken)?;
         let role = role_named(&role).ok_or(ApiError::BadToken)?;
         match is_current || is_looking {
@@ -174,9 +196,9 @@ pub(crate) async fn show_own(Extension(Holder { name, role }): Extension<Holder>
 }
 
 pub(crate) async fn list(State(admin): Shared) -> Result<Json<Tokens>, ApiError> {
-    admin
-        .overseer
-        .learn(&admin.coordinator.orders().await?.members);
+    let listed = admin.coordinator.orders().await?.members;
+    admin.overseer.learn(&listed);
+    admin.events.gather_tokens_of(&listed).await;
     let (members, seals) = (admin.overseer.membership(), admin.overseer.operator_seals());
     let mut tokens = Vec::from_iter(valid(&members, &seals).cloned());
     tokens.sort_by(|one, other| one.name.cmp(&other.name));
@@ -248,9 +270,18 @@ pub(crate) async fn add(
         members.named_tokens.insert(key, Some(new.clone()));
         Ok(())
     };
-    admin
-        .overseer
-        .learn(&admin.coordinator.change_orders(insert).await?.members);
+    let listed = admin.coordinator.change_orders(insert).await?.members;
+    admin.overseer.learn(&listed);
+    let keys = seals
+        .iter()
+        .map(|it| sealed(it, &hash))
+        .chain([hash.clone()]);
+    let keys = keys.filter(|it| listed.named_tokens.contains_key(it));
+    let made = Membership {
+        named_tokens: keys.map(|it| (it, Some(new.clone()))).collect(),
+        ..Membership::default()
+    };
+    admin.events.vouch_for(&made).await;
     Ok((StatusCode::CREATED, Json(MadeToken { token })))
 }
 

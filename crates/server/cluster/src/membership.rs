@@ -18,7 +18,8 @@ pub struct Membership {
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub token_hashes: BTreeSet<TokenHash>,
-    /// A node's first token, and one that it got when it was added again.
+    /// A node's first token, and one that it got when it was added again. Or a token that all nodes
+    /// shared, and the one that replaced it at a removal.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub reissued: BTreeSet<(TokenHash, TokenHash)>,
     /// Of the nodes that were added.
@@ -58,7 +59,7 @@ pub struct Membership {
     /// Level 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub default_folders: Option<DefaultFoldersOrder>,
-    /// By their hashes. `None` once revoked.
+    /// By their hashes. `None` once revoked, which a shared `admin_token` can be too.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub named_tokens: BTreeMap<String, Option<NamedToken>>,
     /// Level 5. The seal of the operator's token, for the named tokens that were stored without one.
@@ -187,6 +188,31 @@ impl Membership {
             .get(credential)
             .zip(self.serials_in_use.get(&node));
         serials.is_some_and(|(serial, in_use)| serial < in_use)
+    }
+
+    /// Only the tokens, and their revocations.
+    pub fn tokens(&self) -> Self {
+        Self {
+            token_hashes: self.token_hashes.clone(),
+            reissued: self.reissued.clone(),
+            named_tokens: self.named_tokens.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Without anything that makes a token count.
+    pub fn without_grants(&self) -> Self {
+        let mut rest = Self {
+            token_hashes: BTreeSet::new(),
+            reissued: BTreeSet::new(),
+            ..self.clone()
+        };
+        rest.named_tokens.retain(|_, token| token.is_none());
+        rest
+    }
+
+    pub fn is_revoked(&self, hash: &str) -> bool {
+        self.named_tokens.get(hash) == Some(&None)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -74,7 +74,10 @@ impl Cluster {
     /// of a listed one counts as long as that does.
     pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {
         if !self.lists_own_token() {
-            return [token_hash(OPERATOR, &self.keys.admin_token)].into();
+            let shared = token_hash(OPERATOR, &self.keys.admin_token);
+            let successors = known.reissued.iter().filter(|it| it.0 == shared);
+            let all = successors.map(|it| &it.1).chain([&shared]);
+            return all.filter(|it| !known.is_revoked(&it.1)).cloned().collect();
         }
         let is_new = |it: &&TokenHash| self.token_hashes.iter().all(|listed| listed.0 != it.0);
         let all = (self.token_hashes.iter()).chain(known.token_hashes.iter().filter(is_new));
@@ -86,6 +89,7 @@ impl Cluster {
                 || (listed.iter()).any(|it| it.0 == *first && serial(&it.1) < serial(later))
         });
         let all = all.chain(reissued.map(|it| &it.1));
+        let all = all.filter(|it| !known.is_revoked(&it.1));
         (all.filter(|it| !known.removed.contains(&it.0) && !known.is_replaced(it.0, &it.1))
             .cloned())
         .collect()

@@ -7,11 +7,13 @@ mod last_logins;
 mod notes;
 mod revocations;
 pub mod timings;
+mod tokens;
 pub mod troubles;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -29,6 +31,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Overseer;
+pub(crate) use tokens::VOUCHING_LEVEL;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// For answers from memory.
@@ -43,6 +46,7 @@ pub struct Events {
     pub(crate) recorder: Recorder,
     disk_jobs: Arc<Semaphore>,
     erasures: Arc<erasures::Owed>,
+    has_gathered_tokens: Arc<AtomicBool>,
 }
 
 /// It goes as JSON, so a node that does not know one simply gives no answer.
@@ -64,6 +68,9 @@ enum Question {
     AddedDatabases,
     Records(Vec<DatabaseId>),
     HasOwnToken,
+    SharedToken,
+    Tokens,
+    Save(Box<candor_cluster::Membership>),
     KeepNote(DatabaseId, candor_cluster::SafeguardNote),
 }
 
@@ -80,12 +87,14 @@ impl Events {
             recorder,
             disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
             erasures: Arc::default(),
+            has_gathered_tokens: Arc::default(),
         };
         let answerer = events.clone();
         events
             .host
             .serve_admin_questions(Box::new(move |it| Box::pin(answerer.clone().answer(it))));
         tokio::spawn(events.clone().keep_erasing(data_folder.into()));
+        tokio::spawn(events.clone().keep_gathering_tokens());
         tokio::spawn(events.clone().keep_saving_logins(service.clone()));
         events
     }
@@ -131,6 +140,15 @@ impl Events {
                 serde_json::to_vec(&self.host.take_over_note(database, note).await)
             }
             Question::HasOwnToken => serde_json::to_vec(&self.overseer.has_own_token()),
+            Question::SharedToken => serde_json::to_vec(&self.overseer.shared_token()),
+            Question::Tokens => {
+                self.overseer.revoked_tokens()?;
+                serde_json::to_vec(&self.overseer.membership().tokens())
+            }
+            Question::Save(news) => {
+                self.save_news(&news).await.then_some(())?;
+                serde_json::to_vec(&())
+            }
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
             Question::Extent => serde_json::to_vec(&self.own_extent()),
             Question::AddedDatabases => {

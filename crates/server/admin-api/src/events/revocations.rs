@@ -7,7 +7,7 @@ use candor_replica::NodeId;
 
 use super::{ANSWER_TIMEOUT, Events, QUICK_ANSWER_TIMEOUT, Question};
 
-const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 fn revoking(hashes: impl IntoIterator<Item = String>) -> Membership {
     Membership {

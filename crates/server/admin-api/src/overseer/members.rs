@@ -13,12 +13,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Overseer;
+use crate::events::VOUCHING_LEVEL;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MEMBERS_READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
-const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose disk hangs must still confirm its own drain at once. The others save it too.
 const ORDER_SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -42,6 +42,16 @@ impl Overseer {
         self.0.membership.borrow().named_tokens.get(hash)?.clone()
     }
 
+    pub async fn await_data_folder(&self, limit: Duration) {
+        let mut has_read = self.0.has_read_members.subscribe();
+        _ = timeout(limit, has_read.wait_for(|it| *it)).await;
+    }
+
+    /// The hash of its config's token, unless that is its own.
+    pub fn shared_token(&self) -> Option<TokenHash> {
+        (!self.has_own_token()).then(|| token_hash(OPERATOR, &self.0.cluster.keys.admin_token))
+    }
+
     /// Their hashes. `None` until the data folder has been read.
     pub fn revoked_tokens(&self) -> Option<Vec<String>> {
         let has_read = *self.0.has_read_members.borrow();
@@ -53,6 +63,10 @@ impl Overseer {
                 .map(|it| it.0)
                 .collect(),
         )
+    }
+
+    pub fn seen_orders(&self) -> tokio::sync::watch::Receiver<Orders> {
+        self.0.coordinator.seen_orders()
     }
 
     pub fn reaches_coordinator(&self) -> bool {
@@ -103,7 +117,16 @@ impl Overseer {
         holder()
     }
 
+    /// For what the coordinator says. A removed host may still be able to write there, so a token
+    /// counts only on the word of a node: see `events::tokens`.
     pub fn learn(&self, news: &Membership) {
+        match (1..VOUCHING_LEVEL).contains(&self.0.host.level()) {
+            true => self.learn_from_node(news),
+            false => self.learn_from_node(&news.without_grants()),
+        }
+    }
+
+    pub fn learn_from_node(&self, news: &Membership) {
         let host = &self.0.host;
         self.0.membership.send_if_modified(|known| {
             let has_changed = known.merge(news);
@@ -120,16 +143,6 @@ impl Overseer {
             }
             has_changed
         });
-    }
-
-    /// `candor dev` finds its nodes in their folders. A disk that hangs is not waited for.
-    pub async fn await_saved_removal(&self, node: NodeId) {
-        let mut saved = self.0.saved_membership.subscribe();
-        _ = timeout(
-            SAVE_TIMEOUT,
-            saved.wait_for(|it| it.removed.contains(&node)),
-        )
-        .await;
     }
 
     /// Before an order is confirmed, so that the coordinator is not alone in knowing it.
@@ -240,7 +253,7 @@ impl Overseer {
             roster.note_removals_read();
             sleep(RETRY_PAUSE).await;
         };
-        self.learn(&saved);
+        self.learn_from_node(&saved);
         roster.note_removals_read();
         self.0.has_read_members.send_replace(true);
         loop {

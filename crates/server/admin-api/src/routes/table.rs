@@ -86,7 +86,7 @@ pub(super) fn all() -> Vec<Route> {
         route("POST /v1/rebalance", Admin, |it: Shared| fleet::rebalance(it, true), "Begin to rebalance"),
         route("DELETE /v1/rebalance", Admin, |it: Shared| fleet::rebalance(it, false), "Stop rebalancing"),
         route("POST /v1/nodes", Operator, members::add, "Add a node").takes::<Member>(),
-        route("DELETE /v1/nodes/{id}", Admin, members::remove, "Remove a node").takes::<members::Removal>(),
+        route("DELETE /v1/nodes/{id}", Admin, crate::removal::remove, "Remove a node").takes::<crate::removal::Removal>(),
         route("POST /v1/nodes/{id}/drain", Admin, fleet::drain, "Drain a node"),
         route("DELETE /v1/nodes/{id}/drain", Admin, fleet::cancel_drain, "Cancel a drain"),
         route("GET /v1/nodes/{id}/safe-to-stop", ReadOnly, stopping::judge, "Whether a node can stop now"),

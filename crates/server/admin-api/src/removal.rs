@@ -1,0 +1,185 @@
+//! Removes a node. That is confirmed only once nothing that the node has opens any other.
+
+use std::collections::BTreeSet;
+
+use axum::Extension;
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use candor_cluster::{Membership, Orders, TokenHash};
+use candor_config::OPERATOR;
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_planner::COPIES;
+use candor_replica::NodeId;
+use candor_store::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::events::VOUCHING_LEVEL;
+use super::routes::{Holder, Role};
+use super::{Admin, ApiError, Shared};
+
+/// A wiped or restored coordinator does not know where the copies are, until an active says so.
+fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
+    let record = host.assignment(database).map(|it| it.as_of(generation));
+    record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Removal {
+    /// Even if a copy that has moved away from the node may be the last source of a page.
+    #[serde(default)]
+    pub abandon_old_copies: bool,
+    /// If the nodes share an `admin_token`, that ends. This is the BLAKE3 hash of the one that replaces it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_token_hash: Option<String>,
+}
+
+/// How the node would get in after its removal, as far as the nodes that answer know, and the remedy.
+async fn lasting_access(admin: &Admin, node: NodeId, has_new_token: bool) -> Option<&'static str> {
+    let (nodes, keys) = (admin.host().nodes(), admin.host().keyring().public_keys());
+    let lacks_key = |other: &NodeId| *other != node && keys.iter().all(|it| it.0 != *other);
+    if admin.has_cleartext_links && nodes.iter().any(lacks_key) {
+        return Some(
+            "with peer_secret it can pass for any node that has no link_key. Give each node one",
+        );
+    }
+    if admin.overseer.has_own_token() && !admin.events.is_shared_token_in_use(node).await {
+        return None;
+    }
+    if admin.host().level() < VOUCHING_LEVEL {
+        return Some(
+            "its admin_token is the one that all nodes share. Run `candor upgrade finish`, or give each node its own",
+        );
+    }
+    (!has_new_token && !unrevoked_shared_tokens(admin).await.is_empty()).then_some(
+        "its admin_token is the one that all nodes share. Repeat this with --accept-shared-secrets, \
+         which replaces that token by a new one. Or give each node its own",
+    )
+}
+
+async fn unrevoked_shared_tokens(admin: &Admin) -> BTreeSet<TokenHash> {
+    let (shared, known) = (
+        admin.events.shared_tokens().await,
+        admin.overseer.membership(),
+    );
+    shared
+        .into_iter()
+        .filter(|it| !known.is_revoked(&it.1))
+        .collect()
+}
+
+/// What ends the shared tokens, and has the new one count wherever they did.
+async fn replacement(
+    admin: &Admin,
+    new_hash: Option<&str>,
+    role: Role,
+) -> Result<Membership, ApiError> {
+    let mut news = Membership::default();
+    let Some(new_hash) = new_hash else {
+        return Ok(news);
+    };
+    let new = blake3::Hash::from_hex(new_hash)
+        .map_err(|why| ApiError::BadRequest(format!("new_token_hash: {why}")))?;
+    let new = TokenHash(OPERATOR, new.to_string());
+    for shared in unrevoked_shared_tokens(admin).await {
+        if role != Role::Operator || shared == new {
+            let why = "only the operator can replace the shared token, and only by another";
+            return Err(ApiError::BadRequest(why.into()));
+        }
+        news.named_tokens.insert(shared.1.clone(), None);
+        news.reissued.insert((shared, new.clone()));
+    }
+    Ok(news)
+}
+
+/// Only a node without copies can go. Its process stops once it hears of this.
+pub(super) async fn remove(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    Extension(holder): Extension<Holder>,
+    body: Bytes,
+) -> Result<(StatusCode, Json<Orders>), ApiError> {
+    let (host, node) = (admin.host(), NodeId(id));
+    let removal = parse_body::<Option<Removal>>(&body)?.unwrap_or_default();
+    if !admin.overseer.members().contains_key(&node) {
+        return Err(ApiError::NoSuchNode(node));
+    }
+    let generation = admin.coordinator.generation().await?;
+    let is_placed = |database| is_placed(host, database, generation);
+    let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
+    let needed = match host.layout().database_ids().all(has_left) {
+        _ if removal.abandon_old_copies => None,
+        true => admin.readings.need_of(host, node).await,
+        false => Some(format!("node {node} had a copy a moment ago; try again")),
+    };
+    let new_hash = removal.new_token_hash.as_deref();
+    let access = lasting_access(&admin, node, new_hash.is_some()).await;
+    let replacement = replacement(&admin, new_hash, holder.role).await?;
+    if node == host.me() && !replacement.is_empty() {
+        return Err(ApiError::Misplaced(format!(
+            "node {node} cannot replace its own token; ask another node"
+        )));
+    }
+    let keeps_access = |how| {
+        format!("node {node} would keep its access, since {how}, as docs/operating/tls.md says")
+    };
+    let change = |orders: &mut Orders| {
+        orders.recall(&admin.overseer.membership());
+        if orders.members.removed.contains(&node) {
+            return access.map_or(Ok(()), |how| Err(ApiError::Misplaced(keeps_access(how))));
+        }
+        let databases = host.layout().database_ids();
+        let copies = databases.filter(|&it| host.hosts(it).contains(&node));
+        let in_doubt = host.layout().database_ids().find(|&it| !is_placed(it));
+        let mut others = host.nodes().to_vec();
+        others.retain(|it| *it != node && !orders.members.removed.contains(it));
+        let why = match copies.count() {
+            _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
+            0 if let Some(database) = in_doubt => format!(
+                "node {node} may have a copy of database {database}, which has not been online since \
+                 the coordinator was made or restored; bring that online first"
+            ),
+            0 if let Some(why) = &needed => format!(
+                "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
+            ),
+            0 if let Some(how) = access => keeps_access(how),
+            // While it is not draining, the planner may be sending it a copy just now.
+            0 if orders.set_draining(node, false) => {
+                orders.members.removed.insert(node);
+                return Ok(());
+            }
+            0 => format!("node {node} may still be given copies; drain it first"),
+            copies => format!("node {node} has copies of {copies} databases; drain it first"),
+        };
+        Err(ApiError::Misplaced(why))
+    };
+    let mut orders = admin.coordinator.change_orders(change).await?;
+    // It hears of that from the coordinator, most often after this answer. By then it has no links to ask over.
+    if node == host.me() {
+        return Ok((StatusCode::ACCEPTED, Json(orders)));
+    }
+    admin.overseer.learn(&orders.members);
+    admin.overseer.learn_from_node(&replacement);
+    let known = admin.overseer.membership();
+    orders.recall(&known);
+    let news = Membership {
+        removed: known.removed.clone(),
+        ..known.tokens()
+    };
+    // An older release cannot be asked.
+    let asked = match host.level() < VOUCHING_LEVEL {
+        true => vec![host.me()],
+        false => host.nodes().to_vec(),
+    };
+    match admin.events.have_saved(&asked, &news).await {
+        lacking if lacking.is_empty() => Ok((StatusCode::OK, Json(orders))),
+        lacking => Err(ApiError::RemovalUnsaved(
+            node,
+            lacking.iter().map(|it| it.0).collect(),
+        )),
+    }
+}
