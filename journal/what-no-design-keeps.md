@@ -14,9 +14,10 @@ loses its power. Afterwards A and B are equal, and no function of B's bytes yiel
 
 *Telling.* A database must come back after a power cut, so it goes on in B, and thus in A. Only a third witness could part them, and none was up.
 
-*What this does not show.* With etcd up, as in the marked test, a third witness exists. The last two options below would then tell of the loss, or prevent it. The first of them [is built now](bugs/two-forgetful-disks-went-on-in-silence.md).
+*What this does not show.* With a third party up, the loss [is seen](bugs/two-forgetful-disks-went-on-in-silence.md).
 
-In a fleet there is one more witness, the node that passed the 250 on. [It is asked now](what-the-nodes-confirmed.md).
+*A third node that returns while etcd is down* cannot become an acker again, and is such a party only while it runs. Say that it is down again when the other two restart.
+To them and to etcd that equals a run in which it never returned, and there one dead node must not stop the mail.
 
 | option | what it gives |
 |---|---|

@@ -17,7 +17,7 @@ or given up by the operator. A higher one than the log's end joins the copy's `t
 **Cost.** One question to each node. If a node is down, such an activation waits until the candidate's process is 2 s old, since a link that is coming up looks like a dead node.
 A linked node that does not answer holds it up for 5 s at most.
 
-**What remains.** Nobody knows if the node that passed the reply on has restarted too. If it has a copy, it [tells others first](bugs/two-forgetful-disks-went-on-in-silence.md). Nobody is asked if it is cut off or paused just then. The model
+**What remains.** Nobody knows if the node that passed the reply on has restarted too. So the active has [a third party save the position first](bugs/two-forgetful-disks-went-on-in-silence.md). Nobody is asked if it is cut off or paused just then. The model
 assumes that no reply of a dead active is passed on after the question was answered. A node that wakes from a pause can do that.
 
 **Checks.** `confirmations` in the model, `the_node_that_passed_a_confirmation_on_makes_the_database_wait` in the simulator, and `test_confirmations`.

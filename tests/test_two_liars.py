@@ -10,6 +10,7 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import Pages, holding
 from harness.system import in_parallel, wait_until
+from test_moves import Moves
 
 USER, SIZE = address(0), 60_000
 
@@ -155,13 +156,70 @@ class TwoLiars(ClusterCase):
         [uid] = [uid for uid, body in self.inbox().items() if body == mail.message("second", SIZE)]
         self.assertGreater(uid, highest)
 
-    # Known issue: no disk and no note has a trace of the mail, so nothing tells of its loss.
+    def crash_all(self):
+        for step in ("pause", "kill"):
+            for node in self.cluster.nodes:
+                getattr(node, step)()
+
+    def test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks(self):
+        self.etcd.kill()
+        self.lie()
+        # Its copy's part of the mail was still in memory.
+        self.third.fault("start-cache-fault")
+        self.deliver("precious")
+        self.crash_all()
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_waits()
+
+    # No design keeps it: with the third node and etcd both down, no trace of the mail is left.
     @unittest.expectedFailure
-    def test_mail_that_both_disks_forget_without_a_trace_is_kept(self):
+    def test_mail_that_both_disks_forget_while_no_third_party_is_up_is_kept(self):
         self.drop_the_third()
+        self.etcd.kill()
         self.lie()
         self.deliver("precious")
-        self.crash()
+        for step in ("pause", "kill"):
+            for node in self.liars:
+                getattr(node, step)()
+        self.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.cluster.wait_healthy()
         self.assertIn(mail.message("precious", SIZE), self.inbox().values())
+
+
+class StandIns(Moves, ClusterCase):
+    uses_etcd = True
+
+    def test_they_save_the_position_for_a_dead_third_copy_and_are_waited_for(self):
+        cluster = self.start(nodes=9, databases=1, users=1, cache_mib=4, faulty_disks=True)
+        cluster.wait_healthy()
+        leaving, acker, third, _, _, *stand_ins, active = cluster.nodes
+        self.begin(leaving, active)
+        self.await_move(leaving, active)
+        cluster.wait_healthy()
+        cluster.switch_over(0, active)
+        cluster.wait_healthy()
+        third.kill()
+
+        def ackers():
+            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
+            return json.loads(record)["assignment"]["ackers"]
+
+        def await_reason(words):
+            wait_until(lambda: words in str(cluster.databases()[0].get("reason")), cluster.summary)
+
+        wait_until(lambda: ackers() == [acker.id], "the ackers")
+        self.etcd.kill()
+        for node in (active, acker):
+            node.fault("start-cache-fault")
+        with contextlib.closing(leaving.lmtp()) as lmtp:
+            lmtp.deliver(USER, mail.message("precious", SIZE))
+        for step in ("pause", "kill"):
+            for node in cluster.others(third):
+                getattr(node, step)()
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), [it for it in cluster.others(third) if it not in stand_ins])
+        await_reason("only these nodes can tell")
+        in_parallel(lambda node: node.start(), stand_ins[:2])
+        await_reason("lost committed log")

@@ -43,8 +43,34 @@ Below level 5 a node is only asked for an echo, which shows that it runs and so 
 A node rewrites its whole note, so one with over 20 copies leaves 0.5 ms for each between two notes. By arithmetic, 200 copies would otherwise write 400 MB between two compactions. That bound has no test.
 If a node freezes while etcd takes no notes, replies wait once for about a second (0.94 s in the simulator), until its link ends. If etcd hangs while a node is down, they wait once for up to 1.5 s.
 
-**Left.** With no third party up, [no design can tell](../what-no-design-keeps.md). And a node's memory ends with its process. So the loss is still silent if that node crashes or is cut off too,
-before the third copy has the commit or etcd has a regular note.
+## The third party's memory ended with its process
 
-**Tests.** `test_etcd_knows_of_each_message_that_was_confirmed_without_the_third`, `test_etcd_knows_of_mail_just_after_the_third_has_frozen` and
-`test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks`. The model `third_parties`. The last two scenarios of the simulator's `two_liars`.
+Found by the second reader of the limits, and with a clean restart by the tester of clients' records. After a power cut of all three nodes the loss was still silent, though every party had been up. So it was if the third node was merely out of reach at the next start.
+A node without a copy counted as a third party too, and no activation could know to wait for it.
+
+**Fix.** The active's node now holds the reply, since only it knows which acker has the commit. It waits until one of these has *saved* the position, and an activation after both holders have restarted hears each.
+
+| Who | Saves it in | Is heard, because |
+|---|---|---|
+| The other acker's node | `commits-a` and `commits-b`, with one write and one sync for all that has come | The activation needs its answer. The record that drops it, or ends its move, has the position instead |
+| Two of the active's three *stand-ins*, among eight nodes or more | The same files | The activation needs two of the three |
+| etcd | The active's note | No activation does without it |
+
+They are told in that order, each when the one before is down, suspect or late. If all fail, the reply goes without them.
+
+| Option | Verdict |
+|---|---|
+| Every such activation waits for the third node, even if it was dropped as an acker | Built first. In 20 scenarios of the simulator two copies restart while the third is dead, and must go on. So one dead node stopped mail. Now a dropped acker is told only if etcd has failed, and is heard if it is up |
+| etcd whenever the third copy is out, in a fleet too | By arithmetic one dead node of 150 makes 5 MB/s of notes. Hence the stand-ins. Not built |
+| The third copy syncs the log before the reply | It keeps the mail too. But the standby would lose its batches, and a slow one would need the notes all the same. Not built |
+
+**Cost.** Each change waits for one more round trip and one synced write of a block, now also in a fleet. Replies share both.
+With three nodes, six databases, a lightly optimised build and a load average near 75, in two runs of 200 deliveries a sender, the median rose from 3.7 and 4.1 ms to 8.1 and 7.9 ms. With 16 senders it rose from 11.9 and 9.0 ms to 13.5 and 12.7 ms.
+A database whose holders have restarted together also waits if two of its three stand-ins are down, or if an acker cannot read those files. `candor coordinator vouch` ends that.
+While the third copy is out, and there are no stand-ins, each change is as slow as etcd. To skip a slow one would bring the loss back, as the model's `SlowCoordinatorIsSkipped` shows.
+Over eight nodes, notes in etcd are spaced out in proportion, so that a whole fleet writes at most 1.1 MB/s. Among 150 nodes a reply that needs etcd may wait half a second. Both figures are arithmetic.
+
+**Left.** The third copy is out, and etcd and the stand-ins are down: [no design can tell](../what-no-design-keeps.md). Before `upgrade finish` nodes save nothing. A removed node takes its notes with it.
+
+**Tests.** `test_two_liars`, above all `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` and `StandIns`, which fail without this fix.
+The model `third_parties`. The last four scenarios of the simulator's `two_liars`.

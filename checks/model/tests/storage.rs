@@ -195,8 +195,26 @@ fn a_read_that_its_asker_proves_is_never_stale() {
 #[test]
 fn a_third_party_hears_of_each_commit_before_its_client() {
     use third_parties::Mutation::*;
-    assert_holds(ThirdParties { mutation: None });
-    for mutation in [LinkIsEnough, TwoNodesAreEnough, SlowCoordinatorIsSkipped].map(Some) {
-        assert_breaks(third_parties::NO_SILENT_LOSS, ThirdParties { mutation });
+    let model = |has_stand_ins, is_third_an_acker, mutation| ThirdParties {
+        has_stand_ins,
+        is_third_an_acker,
+        mutation,
+    };
+    let assert_loses = |model| assert_breaks(third_parties::NO_SILENT_LOSS, model);
+    for has_stand_ins in [false, true] {
+        assert_holds(model(has_stand_ins, false, None));
+        assert_holds(model(has_stand_ins, true, None));
+        for mutation in [
+            LinkIsEnough,
+            TwoNodesAreEnough,
+            SlowCoordinatorIsSkipped,
+            MemoryIsEnough,
+            SilentThirdIsSkipped,
+        ] {
+            assert_loses(model(has_stand_ins, true, Some(mutation)));
+        }
+    }
+    for mutation in [DroppedAckerIsEnough, OneStandInSaves, OneStandInTells] {
+        assert_loses(model(true, false, Some(mutation)));
     }
 }

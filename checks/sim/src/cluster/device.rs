@@ -7,7 +7,7 @@ use candor_disk::{
     Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
     Slowness, Throttle,
 };
-use candor_replica::{DataFolderId, NodeId, NodeMemory, Placement};
+use candor_replica::{DataFolderId, NodeId, NodeMemory, Placement, SavedCommit};
 use candor_store::IoId;
 use rand::RngExt;
 
@@ -33,6 +33,9 @@ pub(super) struct Device {
     backed_up_placement: Placement,
     pub memory: NodeMemory,
     backed_up_memory: NodeMemory,
+    /// What it has saved as a third party.
+    pub saved_commit: SavedCommit,
+    backed_up_commit: SavedCommit,
     /// Added to every request.
     slowness: Duration,
     throttle: Throttle,
@@ -54,6 +57,8 @@ impl Device {
             backed_up_placement: first_placement(),
             memory: NodeMemory::default(),
             backed_up_memory: NodeMemory::default(),
+            saved_commit: SavedCommit::default(),
+            backed_up_commit: SavedCommit::default(),
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
@@ -70,8 +75,15 @@ impl Device {
             folder: self.folder,
             placement: self.placement.clone(),
             memory: self.memory.clone(),
+            saved_commit: self.saved_commit,
             ..Self::new(random)
         }
+    }
+
+    /// How long it takes to overwrite and sync one block of a node's own. `None` if the disk hangs.
+    pub fn small_write_time(&self) -> Option<Duration> {
+        let hangs = self.hung_files.len() == FileKind::ALL.len();
+        (!hangs).then(|| Duration::from_micros(300) + self.slowness)
     }
 
     pub fn set_rates(&self, rates: FaultRates) {
@@ -222,6 +234,7 @@ impl Cluster {
         device.backed_up_log = self.sources.log_of(node);
         device.backed_up_placement = device.placement.clone();
         device.backed_up_memory = device.memory.clone();
+        device.backed_up_commit = device.saved_commit;
     }
 
     /// Kills the node, and puts its disk back to the last backup.
@@ -231,6 +244,7 @@ impl Cluster {
         let device = &mut self.nodes[node].device;
         device.placement = device.backed_up_placement.clone();
         device.memory = device.backed_up_memory.clone();
+        device.saved_commit = device.backed_up_commit;
         (self.sources).note_other_disk(node, device.backed_up_log.clone());
     }
 
@@ -250,6 +264,7 @@ impl Cluster {
         self.replace_disk(node, MemoryDisk::new());
         self.nodes[node].device.placement = first_placement();
         self.nodes[node].device.memory = NodeMemory::default();
+        self.nodes[node].device.saved_commit = SavedCommit::default();
     }
 
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {

@@ -147,6 +147,7 @@ impl Cluster {
     /// Asks the active to hand the database over.
     pub fn switch_over(&mut self, to: NodeId) {
         if let Some(active) = self.active().filter(|&active| active != to) {
+            self.story(format_args!("{active} is to switch over to {to}"));
             self.totals.hit(Path::Switchover);
             self.tell(
                 active,

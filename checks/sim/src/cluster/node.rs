@@ -68,6 +68,7 @@ impl Cluster {
         self.nodes[node].process = Some(Process::new(run, &self.swarm));
         self.break_links(node);
         self.offer_archive(node);
+        self.write_commit_files(node);
         self.tell(node, Duration::ZERO, Local::Open);
         self.tell_router_of_assignment(node, Duration::ZERO);
         self.tell(node, PATROL, Local::Patrol);

@@ -4,12 +4,12 @@
 mod third_parties;
 mod witnessed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
-use candor_replica::{Assignment, Input, NodeId};
-use candor_router::{Event as CallEvent, Links, PendingCall, Route, Step, Way};
+use candor_replica::{Assignment, NodeId};
+use candor_router::{Event as CallEvent, Links, PendingCall, Route, Step, Way, is_visible_change};
 use candor_store::Epoch;
 
 use super::Path;
@@ -19,7 +19,7 @@ use super::process::{Local, TIMER_SLACK};
 use super::swarm::millis;
 use super::workload::Errand;
 use super::world::{Cluster, Event, MACHINES, NODES, Run};
-use third_parties::{HeldReply, Telling};
+use third_parties::{HeldReply, Hold, Telling};
 pub(super) use witnessed::Proving;
 use witnessed::{Gathered, Witnessing};
 
@@ -32,6 +32,7 @@ pub(super) struct Attempt {
     number: u64,
     /// The process that passed it on, and that the answer goes back through.
     relay: Option<Run>,
+    is_visible_change: bool,
 }
 
 /// Something for a process's router to deal with.
@@ -41,7 +42,7 @@ pub(super) enum Routing {
     Response(Attempt, Option<Box<Result<Reply, Refusal>>>),
     Timer(Attempt),
     Witnessing(Attempt, Witnessing),
-    Telling(Attempt, Telling),
+    Telling(Hold, Telling),
     Assigned(Assignment),
     /// A copy has applied a record of this epoch, and follows this leader.
     Epoch(Epoch, Option<NodeId>),
@@ -62,8 +63,12 @@ struct Pending {
 pub(super) struct Router {
     route: Route,
     pending: BTreeMap<usize, Pending>,
-    /// By the number of the attempt that was answered.
+    /// Its copy's replies that wait for a third party, and how many there have been.
     held: BTreeMap<u64, HeldReply>,
+    holds: u64,
+    /// No reply waits for these nodes until they have answered again.
+    mute_parties: BTreeSet<NodeId>,
+    files_hung_since: Option<Duration>,
     attempts: u64,
     /// The calls that it has passed on for others, and to whom.
     relayed: Vec<(Attempt, NodeId)>,
@@ -84,6 +89,9 @@ impl Router {
             route: Route::new(run.node, run.number, NODES.to_vec()),
             pending: BTreeMap::new(),
             held: BTreeMap::new(),
+            holds: 0,
+            mute_parties: BTreeSet::new(),
+            files_hung_since: None,
             attempts: 0,
             relayed: Vec::new(),
             told_epoch: Epoch(0),
@@ -94,8 +102,7 @@ impl Router {
     }
 
     pub fn into_errands(self) -> impl Iterator<Item = Errand> {
-        let held = self.held.into_values().map(|it| it.pending);
-        self.pending.into_values().chain(held).map(|it| it.errand)
+        self.pending.into_values().map(|it| it.errand)
     }
 
     fn current(&mut self, attempt: Attempt) -> Option<&mut Pending> {
@@ -104,23 +111,12 @@ impl Router {
 }
 
 impl Cluster {
-    /// Each node that runs and is linked answers at once.
-    pub(super) fn gather_confirmed(&mut self, asker: NodeId, claimed: Epoch) {
-        let nodes = self.machines().iter().copied();
-        let linked = nodes.filter(|&node| node == asker || self.network.is_up(asker, node));
-        let processes = linked.filter_map(|node| self.nodes[node].process.as_ref());
-        let highest = processes.map(|it| it.router.route.confirmed()).max();
-        let asks_archive = (self.nodes[asker].replica()).filter(|it| it.may_be_left_behind());
-        let highest = highest.max(asks_archive.and_then(|_| self.archived_end()));
-        let answer = Input::Confirmed(claimed, highest.unwrap_or_default());
-        self.tell(asker, std::time::Duration::ZERO, Local::Input(answer));
-    }
-
     pub(super) fn call(&mut self, errand: Errand, request: Request) {
         let (node, client, number) = (errand.node, errand.client, errand.number);
         let (now, first_epoch) = (self.monotonic(node), self.assignment().epoch);
         let process = self.process(node);
         let (call, step) = process.router.route.begin(now, &request);
+        let is_visible_change = is_visible_change(&request);
         let pending = Pending {
             errand,
             request,
@@ -131,6 +127,7 @@ impl Cluster {
                 errand: number,
                 number: 0,
                 relay: None,
+                is_visible_change,
             },
             asked: None,
             went_unanswered: false,
@@ -175,7 +172,7 @@ impl Cluster {
                 }
             }
             Routing::Witnessing(attempt, news) => self.go_on_witnessing(node, attempt, news),
-            Routing::Telling(attempt, news) => self.go_on_telling(node, attempt, news),
+            Routing::Telling(hold, news) => self.go_on_telling(node, hold, news),
             Routing::Assigned(assignment) => {
                 self.update_route(node, |it| it.assigned(assignment));
                 self.watch_among_three(node);
@@ -364,10 +361,7 @@ impl Cluster {
 
     fn end_call(&mut self, node: NodeId, client: usize, result: Result<Reply, Refusal>) {
         let pending = self.process(node).router.pending.remove(&client);
-        self.reply_once_witnessed(node, pending.expect("it has a call"), result);
-    }
-
-    fn give_reply(&mut self, pending: Pending, result: Result<Reply, Refusal>) {
+        let pending = pending.expect("it has a call");
         match result {
             Err(Refusal::InDoubt) => return self.give_up(pending.errand),
             Err(Refusal::Unavailable | Refusal::NoRoom) => return self.refused(pending.errand),

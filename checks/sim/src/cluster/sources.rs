@@ -36,6 +36,8 @@ pub(super) struct Log {
     released: Position,
     /// Segments whose removal the copy has just asked for.
     doomed: Vec<SegmentName>,
+    /// The same, until the disk has removed them.
+    leaving: BTreeSet<SegmentName>,
 }
 
 #[derive(Default)]
@@ -81,10 +83,9 @@ impl Holdings {
         }
         for entry in log.ring.iter_mut().chain(&mut log.beyond_ring) {
             let holds_it = |name: &SegmentName| holds(name, entry.lsn);
-            let is_let_go = match log.segments.iter().any(holds_it) {
-                true => doomed.iter().any(holds_it),
-                false => newly.contains(&entry.lsn.position),
-            };
+            let is_let_go = (log.segments.iter().any(holds_it) && doomed.iter().any(holds_it))
+                || (newly.contains(&entry.lsn.position)
+                    && !log.segments.difference(&log.leaving).any(holds_it));
             if is_let_go {
                 entry.let_go_among.get_or_insert(copies);
             }
@@ -104,6 +105,7 @@ impl Sources {
     pub fn note_request(&mut self, node: NodeId, request: &Request) {
         if let (Request::Remove { .. }, FileKind::Segment(name)) = (request, request.file().kind) {
             self.0[node].log.doomed.push(name);
+            self.0[node].log.leaving.insert(name);
         }
     }
 
@@ -242,6 +244,7 @@ impl Sources {
             }
             (Request::Remove { .. }, FileKind::Segment(name), _) => {
                 ours.log.segments.remove(&name);
+                ours.log.leaving.remove(&name);
                 for entry in std::mem::take(&mut ours.log.beyond_ring) {
                     match self.0[node].has_segment_of(entry.lsn) {
                         true => self.0[node].log.beyond_ring.push(entry),

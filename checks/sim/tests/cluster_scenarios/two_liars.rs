@@ -245,3 +245,53 @@ fn without_the_coordinator_the_third_node_knows_of_mail_that_its_copy_lacks() {
         );
     }
 }
+
+/// The mail comes while the third copy's log hangs. Then all three nodes crash, and two disks forget it.
+fn lose_mail_that_the_third_copy_lacks(cluster: &mut Cluster, [active, acker, third]: [NodeId; 3]) {
+    cluster.back_up_disk(active);
+    cluster.back_up_disk(acker);
+    assert_delivers_within(cluster, active, PROMPT);
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    cluster.free_disk(third);
+    cluster.reconnect_coordinator();
+    bring_back(cluster, [active, acker]);
+}
+
+#[track_caller]
+fn assert_waits(cluster: &mut Cluster, reason: WaitReason) {
+    assert!(!cluster.run_until(10 * SECOND, |it| it.active().is_some()));
+    let waits = NODES.map(|node| Some(cluster.status(node)?.waiting?.reason));
+    assert!(waits.contains(&Some(reason)), "{waits:?}");
+}
+
+#[test]
+fn a_third_node_that_crashes_too_is_waited_for_and_still_knows_of_the_mail() {
+    let script = |cluster: &mut Cluster, nodes @ [active, acker, third]: [NodeId; 3]| {
+        stop_clients(cluster);
+        cluster.stop_regular_notes();
+        cluster.hang_file(third, FileKind::Log);
+        lose_mail_that_the_third_copy_lacks(cluster, nodes);
+        assert_waits(cluster, WaitReason::MayHoldNewestMail);
+        cluster.start(third);
+        assert_waits(cluster, WaitReason::LostLog);
+        bring_back(cluster, [active, acker]);
+    };
+    needs(Sabotage::ThirdPartySavesNothing, script);
+}
+
+#[test]
+fn the_coordinator_knows_of_mail_that_came_while_the_third_node_was_up_but_no_acker() {
+    let script = |cluster: &mut Cluster, nodes @ [active, acker, third]: [NodeId; 3]| {
+        stop_clients(cluster);
+        cluster.stop_regular_notes();
+        cluster.kill(third);
+        await_acker(cluster, acker);
+        cluster.hang_file(third, FileKind::Log);
+        cluster.start(third);
+        cluster.run_for(SECOND);
+        lose_mail_that_the_third_copy_lacks(cluster, nodes);
+        assert_waits(cluster, WaitReason::LostLog);
+        bring_back(cluster, [active, acker]);
+    };
+    needs(Sabotage::TellDroppedAcker, script);
+}

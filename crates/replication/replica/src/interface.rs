@@ -75,8 +75,8 @@ pub enum Input {
     /// Then the pages that it was searched for, unless the search has failed or not ended.
     Archived(ReadId, Vec<(PageId, Bytes)>, Vec<PageId>),
     SetAside(ReadId, SetAsidePages),
-    /// The highest commit position that a reply has named to any node that is up.
-    Confirmed(Epoch, Lsn),
+    /// The answer to an `Action::AskForConfirmed`.
+    Confirmed(Epoch, crate::Confirmed),
 }
 
 /// What [`candor_store::SetAsideCopy::find`] gave, for each copy of the database that the node has set aside.

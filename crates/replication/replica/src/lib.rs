@@ -43,6 +43,7 @@ pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
 pub use failover::{CleanStop, Stopping};
+pub use failover::{Confirmed, STAND_IN_QUORUM, SavedCommit, stand_ins};
 pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use health::{
     Evidence, Health, HealthActions, HealthMessage, LogWrite, PacketCounts, Suspicion, Symptom,
@@ -55,7 +56,7 @@ pub use placement::{Move, MoveOrder, MoveRefusal, Placement};
 pub use repair::{
     Incident, LyingSpell, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure,
 };
-pub use replica::Replica;
+pub use replica::{Holders, Replica};
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
 pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, Voters, Watched};

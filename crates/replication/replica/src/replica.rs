@@ -3,6 +3,8 @@ mod messages;
 mod notes;
 mod status;
 
+pub use notes::Holders;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -126,9 +128,9 @@ impl Replica {
                 (self.repair.fetcher).archive_answered(cx, id, images, searched)
             }
             Input::SetAside(id, found) => self.repair.fetcher.take_set_aside(cx, id, found),
-            Input::Confirmed(claimed, highest) => {
+            Input::Confirmed(claimed, answers) => {
                 if let Role::Candidate(candidate) = &mut self.role {
-                    candidate.confirmed(claimed, highest);
+                    candidate.confirmed(claimed, answers, cx.now);
                 }
             }
             Input::Force(order) => self.role.force(cx, order),

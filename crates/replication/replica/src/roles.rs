@@ -26,7 +26,7 @@ const STRAGGLERS_END_AFTER: Duration = Duration::from_secs(2);
 pub(crate) enum Role {
     Leaderless(Canvass),
     Passive(Passive),
-    Candidate(Candidate),
+    Candidate(Box<Candidate>),
     Active(Box<Active>),
 }
 
@@ -150,7 +150,7 @@ impl Role {
                 cx.promise(claim.epoch, cx.me, claim.claimant);
                 cx.notice(Notice::Claimed(claim.epoch));
                 cx.note_claim();
-                let candidate = Self::Candidate(Candidate::new(cx, claim));
+                let candidate = Self::Candidate(Box::new(Candidate::new(cx, claim)));
                 self.change(cx, candidate, "it claimed a later one");
             }
             (Answer::Swapped(current) | Answer::Current(current), _) => self.observe(cx, &current),

@@ -124,11 +124,6 @@ impl PendingCall {
         }
     }
 
-    /// The copy that it was last sent to, if it is a change whose effect a client can see.
-    pub(crate) fn changed_by(&self) -> Option<NodeId> {
-        self.is_visible.then_some(self.way.to)
-    }
-
     fn fail(&self, reason: Refusal) -> Step {
         Step::Done(Err(self.failure(reason)))
     }
@@ -154,7 +149,7 @@ impl Route {
             number: is_change.then(|| self.number_change()),
             era: self.era,
             is_retry: false,
-            is_visible: matches!(&request.operation, Operation::Change(it) if !it.is_about_upload()),
+            is_visible: crate::is_visible_change(request),
             may_have_run: false,
             confirmations: 0,
             way: Way::direct(self.active()),

@@ -20,6 +20,8 @@ mod witness;
 pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass, SLOW_CALL_DURATION};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
 pub use route::Route;
-pub use third_parties::{Party, THIRD_PARTY_TIMEOUT, ThirdParties};
+pub use third_parties::{
+    Party, THIRD_PARTY_DISK_TIMEOUT, THIRD_PARTY_TIMEOUT, ThirdParties, is_visible_change,
+};
 pub use way::Way;
 pub use witness::WITNESS_TIMEOUT;

@@ -107,7 +107,7 @@ impl Route {
         self.confirmed
     }
 
-    /// A reply to this node has named that, or another node is about to pass one on that does.
+    /// A reply to this node has named that, or an active is about to send one that does.
     pub fn note_confirmed(&mut self, commit: Lsn) {
         self.confirmed = self.confirmed.max(commit);
     }

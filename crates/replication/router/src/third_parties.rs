@@ -1,22 +1,28 @@
-//! Who must hear of a commit before its client does: `journal/bugs/two-forgetful-disks-went-on-in-silence.md`.
+//! Who must save a commit's position before its reply: `journal/bugs/two-forgetful-disks-went-on-in-silence.md`.
 //!
 //! Two disks hold a commit. If both forget it, the database waits only if somebody else knows its
-//! position. So a node that has a copy confirms a change once three nodes know that, or the coordinator
-//! does. It goes on without them only when each has failed. A node without a copy is such a party itself.
+//! position. So the active's node holds the reply until one *group* has saved that: the third copy's
+//! node, most of the stand-ins, or the coordinator. It goes on without them only when each has failed.
+//!
+//! A dead node must not hold up a start, so no activation waits for a copy that was dropped as an acker.
+//! Its node is therefore only the last resort.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use candor_replica::NodeId;
+use candor_mail::{Operation, Request};
+use candor_replica::{Holders, NodeId, STAND_IN_QUORUM, stand_ins};
+use candor_store::sabotage::Sabotage;
 
-use crate::{Links, PendingCall, Route};
+use crate::Links;
 
 /// A party that has not answered by then has failed. A silent link and a call to the coordinator end sooner.
 pub const THIRD_PARTY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Nodes are asked first, so that a healthy cluster's changes do not fill the coordinator.
-const HEAD_START_OF_NODES: Duration = Duration::from_millis(7);
-/// While a copy is out, the coordinator is asked first, since its note outlasts a crash of all nodes.
-const HEAD_START_OF_COORDINATOR: Duration = Duration::from_millis(250);
-const MAX_NODES_ASKED: usize = 5;
+/// A node whose disk has kept it waiting for so long says at once that it cannot save a position.
+pub const THIRD_PARTY_DISK_TIMEOUT: Duration = Duration::from_secs(1);
+const HEAD_START: Duration = Duration::from_millis(7);
+/// Longer, so that a busy fleet's changes do not fill the coordinator.
+const HEAD_START_OF_STAND_INS: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
@@ -24,77 +30,164 @@ pub enum Party {
     Coordinator,
 }
 
-/// One reply's wait. The parties are told in two rounds.
 #[derive(Debug)]
-pub struct ThirdParties {
-    /// How many more nodes must hear, unless the coordinator does.
-    missing: usize,
+struct Group {
     awaited: Vec<Party>,
-    second_round: Vec<Party>,
-    /// When the second round begins, unless a party of the first fails sooner.
-    pub head_start: Duration,
+    /// How many more of them must save the position.
+    missing: usize,
+    head_start: Duration,
+    /// It needs a suspect.
+    is_slow: bool,
 }
 
-impl Route {
-    /// For a call that has succeeded on a node with a copy. `None` if it has changed nothing that a client sees.
-    pub fn third_parties(&self, call: &PendingCall, links: Links) -> Option<ThirdParties> {
-        let active = call.changed_by()?;
-        let missing = if active == self.me { 2 } else { 1 };
-        let others = (links.nodes.iter().copied()).filter(|it| ![self.me, active].contains(it));
-        let mut nodes = Vec::from_iter(others.filter(|&it| (links.is_up)(it)));
-        nodes.sort_by_cached_key(|it| ((links.is_suspect)(*it), !self.copies.contains(it)));
-        nodes.truncate(MAX_NODES_ASKED);
-
-        let is_copy_out = self.assignment().is_some_and(|it| it.ackers.len() < 2)
-            || !self.copies.iter().all(|&it| (links.is_up)(it));
-        let needs_suspect = nodes.iter().take(missing).any(|&it| (links.is_suspect)(it));
-        let mut awaited = Vec::from_iter(nodes.into_iter().map(Party::Node));
-        let (place, first_round, head_start) = match is_copy_out || awaited.len() < missing {
-            true => (0, 1, HEAD_START_OF_COORDINATOR),
-            false => (
-                missing,
-                missing + usize::from(needs_suspect),
-                HEAD_START_OF_NODES,
-            ),
-        };
-        awaited.insert(place, Party::Coordinator);
-        Some(ThirdParties {
+impl Group {
+    /// `None` if too few of the `nodes` are up.
+    fn of(nodes: &[NodeId], missing: usize, head_start: Duration, links: Links) -> Option<Self> {
+        let up = || nodes.iter().copied().filter(|&it| (links.is_up)(it));
+        (up().count() >= missing).then(|| Self {
+            awaited: up().map(Party::Node).collect(),
             missing,
-            second_round: awaited.split_off(first_round),
-            awaited,
             head_start,
+            is_slow: up().filter(|&it| !(links.is_suspect)(it)).count() < missing,
         })
     }
 }
 
+/// One reply's wait. The groups are told in turn, each when the one before is late or has failed.
+#[derive(Debug)]
+pub struct ThirdParties {
+    told: Vec<Group>,
+    untold: VecDeque<Group>,
+    /// It is told only once all others have failed.
+    last_resort: Option<Group>,
+}
+
+/// Whether it is a change whose effect a client can see.
+pub fn is_visible_change(request: &Request) -> bool {
+    matches!(&request.operation, Operation::Change(it) if !it.is_about_upload())
+}
+
 impl ThirdParties {
-    /// Call it before any has answered.
-    pub fn first_round(&self) -> Vec<Party> {
-        self.awaited.clone()
+    pub fn new(holders: &Holders, links: Links) -> Self {
+        let mut stand_ins = stand_ins(holders.active, links.nodes);
+        stand_ins.retain(|it| Some(*it) != holders.acker && !holders.others.contains(it));
+        let third = Group::of(
+            &holders.others,
+            holders.others.len().max(1),
+            HEAD_START,
+            links,
+        );
+        let (third, last_resort) =
+            match holders.are_others_ackers || Sabotage::TellDroppedAcker.is_on() {
+                true => (third, None),
+                false => (None, third),
+            };
+        let stand_ins = Group::of(&stand_ins, STAND_IN_QUORUM, HEAD_START_OF_STAND_INS, links);
+        let (slow, mut well): (VecDeque<_>, _) = third
+            .into_iter()
+            .chain(stand_ins)
+            .partition(|it| it.is_slow);
+        well.push_back(Group {
+            awaited: vec![Party::Coordinator],
+            missing: 1,
+            head_start: HEAD_START,
+            is_slow: false,
+        });
+        well.extend(slow);
+        Self {
+            told: Vec::new(),
+            untold: well,
+            last_resort,
+        }
     }
 
-    /// Returns those to tell now. A second call returns nobody.
-    pub fn begin_second_round(&mut self) -> Vec<Party> {
-        self.awaited.extend(&self.second_round);
-        std::mem::take(&mut self.second_round)
+    /// Returns those to tell now. Call it at first, and again after each [`Self::head_start`].
+    pub fn next_group(&mut self) -> Vec<Party> {
+        let last_resort = || self.last_resort.take_if(|_| self.told.is_empty());
+        let Some(group) = self.untold.pop_front().or_else(last_resort) else {
+            return Vec::new();
+        };
+        let parties = group.awaited.clone();
+        self.told.push(group);
+        parties
+    }
+
+    /// Of the group that was told last. `None` if there is no further one.
+    pub fn head_start(&self) -> Option<Duration> {
+        self.untold
+            .front()
+            .and(self.told.last())
+            .map(|it| it.head_start)
     }
 
     /// Returns those to tell now.
-    pub fn take_answer(&mut self, party: Party, has_heard: bool) -> Vec<Party> {
-        let Some(place) = self.awaited.iter().position(|it| *it == party) else {
+    pub fn take_answer(&mut self, party: Party, has_saved: bool) -> Vec<Party> {
+        let Some(place) = self.told.iter().position(|it| it.awaited.contains(&party)) else {
             return Vec::new();
         };
-        self.awaited.remove(place);
-        match (has_heard, party) {
-            (false, _) => return self.begin_second_round(),
-            (true, Party::Node(_)) => self.missing = self.missing.saturating_sub(1),
-            (true, Party::Coordinator) => self.missing = 0,
+        let group = &mut self.told[place];
+        group.awaited.retain(|it| *it != party);
+        group.missing = group.missing.saturating_sub(has_saved.into());
+        if group.awaited.len() >= group.missing {
+            return Vec::new();
         }
-        Vec::new()
+        self.told.remove(place);
+        self.next_group()
     }
 
-    /// Enough have heard, or all that can. A node that has failed may be a holder, so one other may do.
+    /// A group has saved the position, or each has failed.
     pub fn may_reply(&self) -> bool {
-        self.missing == 0 || (self.awaited.is_empty() && self.second_round.is_empty())
+        self.told.iter().any(|it| it.missing == 0)
+            || (self.told.is_empty() && self.untold.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const THIRD: Party = Party::Node(NodeId(7));
+
+    /// The stand-ins are nodes 2 to 4.
+    fn among_nine(acker: u32) -> ThirdParties {
+        let holders = Holders {
+            active: NodeId(5),
+            acker: Some(NodeId(acker)),
+            others: vec![NodeId(7)],
+            are_others_ackers: true,
+        };
+        let links = Links {
+            nodes: &Vec::from_iter((0..9).map(NodeId)),
+            is_up: &|_| true,
+            is_suspect: &|_| false,
+        };
+        let mut parties = ThirdParties::new(&holders, links);
+        assert_eq!(parties.next_group(), [THIRD]);
+        parties
+    }
+
+    #[test]
+    fn two_stand_ins_make_up_for_a_late_third_copy() {
+        let mut parties = among_nine(6);
+        for party in parties.next_group().into_iter().take(2) {
+            assert!(!parties.may_reply());
+            assert_eq!(parties.take_answer(party, true), []);
+        }
+        assert!(parties.may_reply());
+    }
+
+    #[test]
+    fn a_holder_is_no_stand_in_and_a_reply_waits_until_every_group_has_failed() {
+        let mut parties = among_nine(4);
+        let stand_ins = parties.take_answer(THIRD, false);
+        assert_eq!(stand_ins, [2, 3].map(NodeId).map(Party::Node));
+        assert_eq!(parties.take_answer(stand_ins[0], true), []);
+        assert_eq!(
+            parties.take_answer(stand_ins[1], false),
+            [Party::Coordinator]
+        );
+        assert!(!parties.may_reply());
+        parties.take_answer(Party::Coordinator, false);
+        assert!(parties.may_reply());
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{Input, NodeId};
+use candor_replica::{Confirmed, Input, NodeId};
 use candor_store::{Epoch, Lsn};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -20,11 +20,17 @@ pub(crate) const LINKS_UP_AFTER_START: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
+/// What one node has told. Each is `None` if it did not.
+struct Answer {
+    in_memory: Option<Lsn>,
+    saved: Option<Lsn>,
+}
+
 impl Host {
     pub(crate) fn gather_confirmed(&self, copy: Arc<HostedCopy>, generation: u64, claimed: Epoch) {
         let host = self.clone();
         self.0.runtime.spawn(async move {
-            let ask = |&node: &NodeId| timeout(ANSWER_TIMEOUT, host.confirmed_by(node, copy.id));
+            let ask = |&node: &NodeId| host.confirmed_by(node, copy.id, claimed);
             let archived = async {
                 match copy.inspect(|it| it.replica().may_be_left_behind()) {
                     Ok(true) => host.archived_end(copy.id).await,
@@ -33,24 +39,47 @@ impl Host {
             };
             let nodes = host.nodes();
             let (answers, archived) = tokio::join!(join_all(nodes.iter().map(ask)), archived);
-            let highest = answers.into_iter().flatten().fold(archived, Lsn::max);
+            let silent = nodes
+                .iter()
+                .zip(&answers)
+                .filter(|(_, it)| it.saved.is_none());
+            let known = answers.iter().filter_map(|it| it.in_memory.max(it.saved));
+            let confirmed = Confirmed {
+                highest: known.fold(archived, Lsn::max),
+                silent: silent.map(|(&node, _)| node).collect(),
+                asked: nodes.to_vec(),
+            };
             copy.post(
                 host,
-                Work::Result(generation, Input::Confirmed(claimed, highest)),
+                Work::Result(generation, Input::Confirmed(claimed, confirmed)),
             );
         });
     }
 
-    async fn confirmed_by(&self, node: NodeId, database: DatabaseId) -> Lsn {
-        while self.is_up(node) || self.now().monotonic < LINKS_UP_AFTER_START {
-            if let Response::Confirmed(highest) =
-                self.ask(node, Question::Confirmed(database)).await
-            {
-                return highest;
+    async fn confirmed_by(&self, node: NodeId, database: DatabaseId, claimed: Epoch) -> Answer {
+        let saved = async {
+            let question = || Question::SavedCommit(database, claimed);
+            match self.nodes_save_commits() {
+                true => self.ask_for_commit(node, question).await,
+                false => Some(Lsn::NEVER),
             }
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-        Lsn::NEVER
+        };
+        let in_memory = self.ask_for_commit(node, || Question::Confirmed(database));
+        let (in_memory, saved) = tokio::join!(in_memory, saved);
+        Answer { in_memory, saved }
+    }
+
+    async fn ask_for_commit(&self, node: NodeId, question: impl Fn() -> Question) -> Option<Lsn> {
+        let asking = async {
+            while self.is_up(node) || self.now().monotonic < LINKS_UP_AFTER_START {
+                if let Response::Confirmed(highest) = self.ask(node, question()).await {
+                    return Some(highest);
+                }
+                sleep(ASK_AGAIN_AFTER).await;
+            }
+            None
+        };
+        timeout(ANSWER_TIMEOUT, asking).await.ok()?
     }
 
     pub(crate) fn tell_confirmed(&self, database: DatabaseId) -> Response {

@@ -15,7 +15,7 @@ use candor_mail::{Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Watched, Witness};
 use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
 use crate::disk::Backlog;
@@ -25,6 +25,7 @@ use crate::push::{Interests, Recipient, Word};
 use crate::volume::Volume;
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
+use askers::HeldReplies;
 
 /// The runtime's timers are no finer.
 const ALARM_SLACK: Duration = Duration::from_millis(1);
@@ -61,6 +62,8 @@ struct Open {
     /// The disk on which it was opened. Its requests must reach no other.
     volume: Arc<Volume>,
     askers: FxHashMap<u64, Asker>,
+    /// The tickets of changes that a client can see, whose replies wait for a third party.
+    changes: FxHashSet<u64>,
     next_ticket: u64,
     is_ticking: bool,
     /// The one that is being waited for.
@@ -129,6 +132,7 @@ impl HostedCopy {
             database,
             volume,
             askers: FxHashMap::default(),
+            changes: FxHashSet::default(),
             next_ticket: 0,
             is_ticking: false,
             alarm: None,
@@ -241,6 +245,7 @@ impl HostedCopy {
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
             open.database.set_time(host.time_for_records());
+            let mut held = HeldReplies::default();
             while let Some(output) = open.database.poll(now) {
                 let (ticket, response) = match output {
                     Output::Reply(Ticket(ticket), result) => (
@@ -284,9 +289,9 @@ impl HostedCopy {
                         continue;
                     }
                 };
-                let asker = open.askers.remove(&ticket);
-                (outgoing.responses).extend(asker.map(|asker| (asker, response)));
+                open.answer(ticket, response, &mut outgoing, &mut held);
             }
+            held.send_once_noted(host, self.id, open.database.replica());
             host.note_commits(self.id, open.database.replica().store(), now.monotonic);
             self.notice_changes(host, open);
         }

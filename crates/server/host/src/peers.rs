@@ -185,7 +185,10 @@ impl Host {
             Question::Witness(database) => self.respond(asker, self.tell_witness(database)),
             Question::History(database) => self.respond(asker, self.tell_history(database)),
             Question::Confirmed(database) => self.respond(asker, self.tell_confirmed(database)),
-            Question::Remember(commits) => self.respond(asker, self.remember_commits(commits)),
+            Question::Remember(commits) => self.save_commits(commits, asker),
+            Question::SavedCommit(database, epoch) => {
+                self.tell_saved_commit(database, epoch, asker)
+            }
             Question::SetAside(database, it) => self.answer_from_set_aside(database, it, asker),
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Restore(database, ask) => self.answer_about_restore(database, ask, asker),

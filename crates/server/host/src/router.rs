@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use candor_cluster::requester::{Effect, is_still_wanted};
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CallId, Change, CommitPoint, Operation, Refusal, Reply, Request};
-use candor_router::{Event, Links, PendingCall, Route, Step, ThirdParties, Way};
-use candor_store::Lsn;
+use candor_mail::{Call, CallId, Change, Operation, Refusal, Reply, Request};
+use candor_router::{Event, Links, PendingCall, Route, Step, Way};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -163,14 +162,6 @@ impl Host {
                     if !awaits_repair {
                         self.note_call(database, request, started.elapsed());
                     }
-                    if let Ok(reply) = &result
-                        && let Some(parties) = self.third_parties(database, &pending.call)
-                    {
-                        let CommitPoint { epoch, position } = reply.committed;
-                        let commit = Lsn { epoch, position };
-                        // Boxed, or every session's future would have room for it.
-                        Box::pin(self.await_third_parties(database, commit, parties)).await;
-                    }
                     return result;
                 }
             }
@@ -234,12 +225,7 @@ impl Host {
         self.ask(first_hop, question).await.into()
     }
 
-    fn third_parties(&self, database: DatabaseId, call: &PendingCall) -> Option<ThirdParties> {
-        self.0.copies.get(&database)?;
-        self.with_links(|links| (self.route(database)).read(|it| it.third_parties(call, links)))
-    }
-
-    fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {
+    pub(crate) fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {
         work(Links {
             nodes: &self.nodes(),
             is_up: &|node| self.is_up(node),

@@ -90,8 +90,10 @@ pub(crate) enum Question {
     Disk(crate::DiskNumber, crate::DiskOrder),
     /// From level 4 on.
     Admin(Bytes),
-    /// From level 5 on: commits that the asker is about to confirm. They count for [`Self::Confirmed`].
+    /// From level 5 on: commits that the asker is about to confirm. They are synced before the answer.
     Remember(BTreeMap<DatabaseId, Lsn>),
+    /// From level 5 on: the highest of those from before the epoch that the asker has claimed.
+    SavedCommit(DatabaseId, Epoch),
     /// From level 5 on: a question for a node that the asker cannot reach.
     Pass(NodeId, crate::peers::detours::Passed),
     /// From level 5 on: the coordinator's record, read just now by a node that can write it.

@@ -69,6 +69,10 @@ pub enum Sabotage {
     IgnoreConfirmations,
     /// A change is confirmed though only the two nodes that hold it know of it.
     NoThirdParty,
+    /// A node that is told of a commit keeps that only in memory.
+    ThirdPartySavesNothing,
+    /// A dropped acker's node will do as the third party, though no activation waits for it.
+    TellDroppedAcker,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.

@@ -1,44 +1,82 @@
-//! Replies that wait until a third party has heard of their commit, as in `host::vouching::noting`.
+//! Replies that wait until a third party has saved their commit's position, as in `host::vouching::noting`,
+//! and the activations that ask for those.
 
 use std::time::Duration;
 
 use candor_mail::{Refusal, Reply};
-use candor_replica::{NodeId, NotedCommit};
-use candor_router::{Links, Party, THIRD_PARTY_TIMEOUT, ThirdParties};
-use candor_store::Lsn;
+use candor_replica::{Confirmed, Input, NodeId, NotedCommit};
+use candor_router::{Links, Party, THIRD_PARTY_DISK_TIMEOUT, THIRD_PARTY_TIMEOUT, ThirdParties};
 use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, Lsn};
 
-use super::{Attempt, Pending, Routing};
+use super::{Attempt, Routing};
 use crate::cluster::process::Local;
-use crate::cluster::world::{Cluster, Event, MACHINES};
+use crate::cluster::world::{Cluster, Event, MACHINES, Run};
 
 const NOTE_TIME: Duration = Duration::from_millis(4);
 
 pub(super) struct HeldReply {
-    pub pending: Pending,
+    attempt: Attempt,
     reply: Reply,
+    timeline: Epoch,
     parties: ThirdParties,
 }
+
+/// The process that holds a reply, and its number for that.
+#[derive(Clone, Copy)]
+pub(in crate::cluster) struct Hold(Run, u64);
 
 pub(in crate::cluster) enum Telling {
     /// At the node that is told. The others are for the one that holds the reply.
     Commit(Lsn),
     Answer(Party, bool),
+    TimedOut(NodeId),
     Late,
 }
 
 impl Cluster {
-    /// Changes that an active has answered, and whose clients have yet to hear so from this node.
-    pub fn held_replies(&self, node: NodeId) -> u64 {
-        (self.nodes[node].process.as_ref()).map_or(0, |it| it.router.held.len() as u64)
+    /// Each node that runs and is linked answers at once. A paused one cannot read its disk.
+    pub(in crate::cluster) fn gather_confirmed(&mut self, asker: NodeId, claimed: Epoch) {
+        let mut answers = Confirmed::default();
+        for &node in self.machines() {
+            let machine = &self.nodes[node];
+            let is_linked = node == asker || self.network.is_up(asker, node);
+            let process = machine.process.as_ref().filter(|_| is_linked);
+            let in_memory = process.map(|it| it.router.route.confirmed());
+            let saved = (is_linked && machine.is_awake())
+                .then(|| machine.device.saved_commit.before(claimed));
+            answers.highest = (answers.highest).max(in_memory.max(saved).unwrap_or_default());
+            answers.asked.push(node);
+            answers.silent.extend(saved.is_none().then_some(node));
+        }
+        let asks_archive = (self.nodes[asker].replica()).filter(|it| it.may_be_left_behind());
+        let archived = asks_archive.and_then(|_| self.archived_end());
+        answers.highest = answers.highest.max(archived.unwrap_or_default());
+        let answers = Local::Input(Input::Confirmed(claimed, answers));
+        self.tell(asker, Duration::ZERO, answers);
     }
 
-    pub(super) fn reply_once_witnessed(
+    /// Changes that this node's copy has answered for the node's own clients, who have yet to hear so.
+    pub fn held_replies(&self, node: NodeId) -> u64 {
+        let held = (self.nodes[node].process.iter()).flat_map(|it| it.router.held.values());
+        held.filter(|it| it.attempt.origin.node == node).count() as u64
+    }
+
+    pub(super) fn reply_once_noted(
         &mut self,
         node: NodeId,
-        pending: Pending,
+        attempt: Attempt,
         result: Result<Reply, Refusal>,
     ) {
+        let must_tell = attempt.is_visible_change
+            && self.tells_third_parties()
+            && !Sabotage::NoThirdParty.is_on();
+        let reply = match result {
+            Ok(reply) if must_tell => reply,
+            result => return self.respond(node, attempt, Some(result)),
+        };
+        let replica = self.replica(node);
+        let (holders, timeline) = (replica.holders(), replica.store().committed_timeline());
         let is_up = MACHINES.map(|peer| peer == node || self.network.is_up(node, peer));
         let health = self.process(node).pacer.health();
         let links = Links {
@@ -46,91 +84,110 @@ impl Cluster {
             is_up: &|peer| is_up[peer.0 as usize],
             is_suspect: &|peer| health.is_suspect(peer),
         };
-        let must_tell = self.nodes[node].replica().is_some()
-            && self.tells_third_parties()
-            && !Sabotage::NoThirdParty.is_on();
-        let parties = (self.process(node).router.route).third_parties(&pending.call, links);
-        match (result, parties.filter(|_| must_tell)) {
-            (Ok(reply), Some(parties)) => {
-                let (attempt, first) = (pending.attempt, parties.first_round());
-                let head_start = parties.head_start.div_f64(self.nodes[node].clock.rate);
-                self.tell_holder(attempt, head_start, Telling::Late);
-                let held = HeldReply {
-                    pending,
-                    reply,
-                    parties,
-                };
-                (self.process(node).router.held).insert(attempt.number, held);
-                self.tell_parties(node, attempt, first);
+        let mut parties = ThirdParties::new(&holders, links);
+        let (first, process) = (parties.next_group(), self.process(node));
+        process.router.holds += 1;
+        let hold = Hold(process.run, process.router.holds);
+        let held = HeldReply {
+            attempt,
+            reply,
+            timeline,
+            parties,
+        };
+        process.router.held.insert(hold.1, held);
+        self.tell_parties(hold, first);
+    }
+
+    pub(super) fn go_on_telling(&mut self, node: NodeId, hold: Hold, news: Telling) {
+        let router = &mut self.process(node).router;
+        if let Telling::Answer(Party::Node(peer), true) = news {
+            router.mute_parties.remove(&peer);
+        }
+        let further = match (news, router.held.get_mut(&hold.1)) {
+            (Telling::Commit(commit), _) => return self.save_commit(node, hold, commit),
+            (_, None) => return,
+            (Telling::Answer(party, saved), Some(held)) => held.parties.take_answer(party, saved),
+            (Telling::TimedOut(peer), Some(held)) => {
+                router.mute_parties.insert(peer);
+                held.parties.take_answer(Party::Node(peer), false)
             }
-            (result, _) => self.give_reply(pending, result),
+            (Telling::Late, Some(held)) => held.parties.next_group(),
+        };
+        if !router.held[&hold.1].parties.may_reply() {
+            return self.tell_parties(hold, further);
+        }
+        let held = router.held.remove(&hold.1).expect("it is held");
+        self.respond(node, held.attempt, Some(Ok(held.reply)));
+    }
+
+    fn save_commit(&mut self, node: NodeId, hold: Hold, commit: Lsn) {
+        self.process(node).router.route.note_confirmed(commit);
+        let save_time = self.write_commit_files(node);
+        let (now, hung_since) = (self.now, self.process(node).router.files_hung_since);
+        if hung_since.is_some_and(|it| now < it + THIRD_PARTY_DISK_TIMEOUT) {
+            return;
+        }
+        if save_time.is_some() && !Sabotage::ThirdPartySavesNothing.is_on() {
+            self.nodes[node].device.saved_commit.note(commit);
+        }
+        if let Some(delay) = self.ping_transit(node, hold.0.node) {
+            let answer = Telling::Answer(Party::Node(node), save_time.is_some());
+            self.tell_holder(hold, save_time.unwrap_or_default() + delay, answer);
         }
     }
 
-    pub(super) fn go_on_telling(&mut self, node: NodeId, attempt: Attempt, news: Telling) {
-        let router = &mut self.process(node).router;
-        let further = match (news, router.held.get_mut(&attempt.number)) {
-            (Telling::Commit(commit), _) => {
-                router.route.note_confirmed(commit);
-                if let Some(delay) = self.ping_transit(node, attempt.origin.node) {
-                    self.tell_holder(attempt, delay, Telling::Answer(Party::Node(node), true));
-                }
-                return;
-            }
-            (_, None) => return,
-            (Telling::Answer(party, heard), Some(held)) => held.parties.take_answer(party, heard),
-            (Telling::Late, Some(held)) => held.parties.begin_second_round(),
-        };
-        if !router.held[&attempt.number].parties.may_reply() {
-            return self.tell_parties(node, attempt, further);
-        }
-        let held = router.held.remove(&attempt.number).expect("it is held");
-        self.give_reply(held.pending, Ok(held.reply));
+    /// A node does that at its start too. Returns how long it takes, unless the disk hangs.
+    pub(in crate::cluster) fn write_commit_files(&mut self, node: NodeId) -> Option<Duration> {
+        let (now, time) = (self.now, self.nodes[node].device.small_write_time());
+        let since = &mut self.process(node).router.files_hung_since;
+        *since = since.or(Some(now)).filter(|_| time.is_none());
+        time
     }
 
     /// The link to `peer` has gone down.
     pub(super) fn stop_telling(&mut self, node: NodeId, peer: NodeId) {
-        let held = self.process(node).router.held.values();
-        for attempt in Vec::from_iter(held.map(|it| it.pending.attempt)) {
-            self.go_on_telling(node, attempt, Telling::Answer(Party::Node(peer), false));
+        let process = self.process(node);
+        for hold in Vec::from_iter(process.router.held.keys().map(|&it| Hold(process.run, it))) {
+            self.go_on_telling(node, hold, Telling::Answer(Party::Node(peer), false));
         }
     }
 
-    fn tell_parties(&mut self, node: NodeId, attempt: Attempt, parties: Vec<Party>) {
-        let point = self.process(node).router.held[&attempt.number]
-            .reply
-            .committed;
+    fn tell_parties(&mut self, hold: Hold, parties: Vec<Party>) {
+        let (node, rate) = (hold.0.node, self.nodes[hold.0.node].clock.rate);
+        let held = &self.process(node).router.held[&hold.1];
+        let (timeline, point) = (held.timeline, held.reply.committed);
         let (epoch, position) = (point.epoch, point.position);
+        if let Some(head_start) = held.parties.head_start().filter(|_| !parties.is_empty()) {
+            self.tell_holder(hold, head_start.div_f64(rate), Telling::Late);
+        }
         for party in parties {
-            let (delay, has_heard) = match party {
-                Party::Node(peer) if !self.network.is_up(node, peer) => (Duration::ZERO, false),
+            let (delay, news) = match party {
                 Party::Node(peer) => {
-                    if let Some(delay) = self.ping_transit(node, peer) {
+                    let is_up = self.network.is_up(node, peer);
+                    if let Some(delay) = self.ping_transit(node, peer).filter(|_| is_up) {
                         let news = Telling::Commit(Lsn { epoch, position });
-                        self.tell(peer, delay, Local::Routing(Routing::Telling(attempt, news)));
+                        self.tell(peer, delay, Local::Routing(Routing::Telling(hold, news)));
                     }
-                    (
-                        THIRD_PARTY_TIMEOUT.div_f64(self.nodes[node].clock.rate),
-                        false,
-                    )
+                    match is_up && !self.process(node).router.mute_parties.contains(&peer) {
+                        true => (THIRD_PARTY_TIMEOUT.div_f64(rate), Telling::TimedOut(peer)),
+                        false => (Duration::ZERO, Telling::Answer(party, false)),
+                    }
                 }
                 Party::Coordinator => {
-                    let store = self.nodes[node].replica().map(|it| it.store());
-                    let epochs = store.map(|it| it.timeline()..=it.end().last.epoch);
-                    let note = (epochs.filter(|it| it.contains(&epoch))).map(|it| NotedCommit {
-                        timeline: *it.start(),
+                    let note = NotedCommit {
+                        timeline,
                         position,
                         unix_seconds: 0,
-                    });
-                    (NOTE_TIME, self.try_note(node, note.unwrap_or_default()))
+                    };
+                    (NOTE_TIME, Telling::Answer(party, self.try_note(node, note)))
                 }
             };
-            self.tell_holder(attempt, delay, Telling::Answer(party, has_heard));
+            self.tell_holder(hold, delay, news);
         }
     }
 
-    fn tell_holder(&mut self, attempt: Attempt, delay: Duration, news: Telling) {
-        let news = Local::Routing(Routing::Telling(attempt, news));
-        self.after(delay, Event::Local(attempt.origin, news));
+    fn tell_holder(&mut self, hold: Hold, delay: Duration, news: Telling) {
+        let news = Local::Routing(Routing::Telling(hold, news));
+        self.after(delay, Event::Local(hold.0, news));
     }
 }

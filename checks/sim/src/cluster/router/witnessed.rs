@@ -97,7 +97,7 @@ impl Cluster {
             Some(needed) => {
                 self.tell_asker(node, attempt, Witnessing::Answer(result.into(), needed))
             }
-            None => self.respond(node, attempt, Some(result)),
+            None => self.reply_once_noted(node, attempt, result),
         }
     }
 

@@ -79,6 +79,13 @@ impl Active {
         )
     }
 
+    pub fn acker_with_all_commits(&self, cx: &Context) -> Option<NodeId> {
+        let counted = self.ackers.counted(&self.feeds, cx);
+        let holders = counted.filter(|(_, ack)| ack.durable >= cx.store.committed());
+        // The other one is asked to save the position.
+        (holders.map(|(node, _)| node)).max_by_key(|&it| (!cx.up.contains(&it), cx.suspects(it)))
+    }
+
     pub(super) fn check_ackers(&self, cx: &Context) {
         let (listed, marks) = (&self.assignment.ackers, &self.ackers.marks);
         invariant!(

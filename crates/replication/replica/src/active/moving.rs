@@ -297,6 +297,7 @@ impl Active {
         (next.moving, next.closing, next.placement_number) = (None, None, number.checked_add(1)?);
         next.preferred = (next.preferred).map(|node| closing.applied_to(&[node])[0]);
         next.ackers.retain(|&node| node != closing.leaving);
+        next.commit_at_drop = Some(crate::NotedCommit::of(&cx.store, 0));
         next.ackers.push(closing.joining);
         next.members.remove(&closing.leaving);
         next.enrol(closing.joining, joining.follower.0, joining.follower.1);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use candor_store::{Epoch, LogError, Lsn, Position, Record, Run};
+use candor_store::{Epoch, LogError, Position, Record, Run};
 
 use super::confirmations::Confirmations;
 use super::{Heard, Permit, WaitReason, Waiting, rule};
@@ -11,7 +11,7 @@ use crate::context::{Context, Reader};
 use crate::invariant::invariant;
 use crate::standing::{Standing, common_end, end_of};
 use crate::vouch::judge_with_votes;
-use crate::{Assignment, Message, NodeId};
+use crate::{Assignment, Confirmed, Message, NodeId};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long the third copy gets to answer, when the rule rests on two restarted disks.
@@ -91,9 +91,9 @@ impl Candidate {
         self.heard.entry(node).or_insert(standing);
     }
 
-    pub fn confirmed(&mut self, claimed: Epoch, highest: Lsn) {
+    pub fn confirmed(&mut self, claimed: Epoch, answers: Confirmed, now: Duration) {
         if claimed == self.claim.epoch {
-            self.confirmations = Confirmations::Known(highest);
+            self.confirmations.take(answers, now);
         }
     }
 
@@ -202,6 +202,20 @@ impl Candidate {
             && !(self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
     }
 
+    fn awaits_third_parties(&mut self, cx: &mut Context) -> bool {
+        let nodes = self.confirmations.missing_third_parties(cx, &self.claim);
+        if nodes.is_empty() || cx.operators_word().is_some() {
+            return false;
+        }
+        // A new claim would only meet the same wait, unless a fenced copy has gone meanwhile.
+        if (self.heard.keys()).all(|it| *it == cx.me || cx.up.contains(it)) {
+            self.progressed = cx.now;
+        }
+        let reason = WaitReason::NoThirdParty;
+        self.waiting = Some(Waiting { reason, nodes });
+        true
+    }
+
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
@@ -237,6 +251,7 @@ impl Candidate {
         let Permit {
             chain,
             is_vouched_for,
+            needs_third_parties,
             ..
         } = match verdict {
             _ if self.awaits_well_copy(cx) => return Outcome::Working,
@@ -258,9 +273,12 @@ impl Candidate {
             let is_certain = is_vouched_for && !self.may_be_left_behind(cx);
             if !(is_certain || is_forced || self.confirmations.are_in_log(cx, self.claim.epoch)) {
                 // The node bounds that wait.
-                if matches!(self.confirmations, Confirmations::Awaited) {
+                if self.confirmations.is_awaited {
                     self.progressed = cx.now;
                 }
+                return Outcome::Working;
+            }
+            if needs_third_parties && self.awaits_third_parties(cx) {
                 return Outcome::Working;
             }
             return match cx.store.lead(self.claim.epoch) {

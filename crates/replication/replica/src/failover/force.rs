@@ -160,6 +160,7 @@ impl Force {
                 return Ok(Permit {
                     chain,
                     wants_third,
+                    needs_third_parties: false,
                     // UIDVALIDITY changes, so only a forgotten count of skips must be made up for.
                     is_vouched_for: !claim.doubted,
                 });

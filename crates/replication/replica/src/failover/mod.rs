@@ -17,6 +17,7 @@ mod confirmations;
 mod folders;
 mod force;
 mod rule;
+mod saved_commits;
 mod unraised;
 
 pub(crate) use candidate::{Candidate, Outcome};
@@ -28,6 +29,7 @@ pub use clean_stop::{CleanStop, Stopping};
 pub use force::{Force, Loss};
 pub(crate) use force::{PendingForce, VERSIONS_PER_EPOCH, claim_timeline};
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
+pub use saved_commits::{Confirmed, STAND_IN_QUORUM, SavedCommit, stand_ins};
 
 use std::collections::BTreeMap;
 

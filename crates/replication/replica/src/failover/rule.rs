@@ -21,7 +21,10 @@ pub struct Waiting {
 impl Waiting {
     /// The copies are ready, and only other nodes' votes are missing.
     pub(crate) fn is_for_votes(&self) -> bool {
-        matches!(self.reason, WaitReason::NoQuorum | WaitReason::MayBeLeftOut)
+        matches!(
+            self.reason,
+            WaitReason::NoQuorum | WaitReason::MayBeLeftOut | WaitReason::NoThirdParty
+        )
     }
 }
 
@@ -95,6 +98,12 @@ pub enum WaitReason {
          on without the copies that answer. Start these nodes"
     )]
     LaterCopies,
+    #[error(
+        "the copies with the newest mail have restarted together, and only these nodes can tell \
+         whether their disks forgot some. Start them, or check that they can read commits-a and \
+         commits-b in their data folders. If they are lost, see `candor coordinator vouch`"
+    )]
+    NoThirdParty,
 }
 
 pub struct Permit {
@@ -102,6 +111,8 @@ pub struct Permit {
     pub chain: Vec<Run>,
     /// It rests on two restarted disks, which may have lied together, and a copy is still unheard.
     pub wants_third: bool,
+    /// Both holders of a commit may have forgotten it, and nothing but a third party can tell.
+    pub needs_third_parties: bool,
     /// No UID that a client has seen can be given out again. Mostly, copies that kept running show that.
     pub is_vouched_for: bool,
 }
@@ -164,10 +175,8 @@ pub fn judge(
     let mut needed = unheard(untrusted.as_flattened());
     needed.sort();
     needed.dedup();
-    if !can_resume(assignment, heard)
-        && !needed.is_empty()
-        && !clean_stop::is_reached(assignment, heard)
-    {
+    let is_end_known = can_resume(assignment, heard) || clean_stop::is_reached(assignment, heard);
+    if !is_end_known && !needed.is_empty() {
         return wait(WaitReason::MayHoldNewestMail, needed);
     }
     if heard.len() < 2 {
@@ -199,6 +208,7 @@ pub fn judge(
         chain,
         is_vouched_for: !assignment.doubted && (untrusted.is_empty() || is_first),
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
+        needs_third_parties: !untrusted.is_empty() && !is_end_known && !is_first,
     })
 }
 

@@ -4,10 +4,40 @@ use candor_store::Position;
 use candor_store::sabotage::Sabotage;
 
 use super::Replica;
-use crate::NotedCommit;
 use crate::roles::Role;
+use crate::{Assignment, NodeId, NotedCommit};
+
+/// Where the commits that a copy has answered lie.
+#[derive(Clone, Debug)]
+pub struct Holders {
+    pub active: NodeId,
+    /// A passive that has them all. It is unknown once the copy has stepped down.
+    pub acker: Option<NodeId>,
+    /// The other copies: one, or two while a move closes.
+    pub others: Vec<NodeId>,
+    /// If so, a failover hears them, or else the record that drops them has the commit position.
+    pub are_others_ackers: bool,
+}
 
 impl Replica {
+    pub fn holders(&self) -> Holders {
+        let (active, cx) = (self.cx.me, &self.cx);
+        let (placement, acker) = match &self.role {
+            Role::Active(it) => (it.assignment.placement(), it.acker_with_all_commits(cx)),
+            _ => (cx.placement.clone(), None),
+        };
+        let is_other = |node: &NodeId| *node != active && Some(*node) != acker;
+        let others = Vec::from_iter(placement.voters().filter(is_other));
+        let lists_others = |it: &Assignment| others.iter().all(|node| it.ackers.contains(node));
+        Holders {
+            active,
+            acker,
+            are_others_ackers: matches!(&self.role, Role::Active(it) if lists_others(&it.assignment))
+                && cx.coordinator.proposal().is_none_or(lists_others),
+            others,
+        }
+    }
+
     /// After [`crate::Stopping::Now`]: whether its node should wait a little longer.
     pub fn owes_word_of_stop(&self) -> bool {
         matches!(&self.role, Role::Active(active) if active.owes_word_of_stop(&self.cx))

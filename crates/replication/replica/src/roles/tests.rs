@@ -8,7 +8,7 @@ fn a_candidate_that_is_refused_does_not_claim_again_at_once() {
         epoch,
         ..Assignment::new([0, 1, 2].map(NodeId).into())
     };
-    let mut role = Role::Candidate(Candidate::new(&cx, claim));
+    let mut role = Role::Candidate(Box::new(Candidate::new(&cx, claim)));
     role.receive(&mut cx, NodeId(2), Message::Superseded { epoch });
     assert!(matches!(role, Role::Leaderless(_)));
     assert!(!cx.standing().willing);

@@ -111,7 +111,7 @@ pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
     try_read_checked(path).ok()?
 }
 
-fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+pub(super) fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     let text = small_file::read_text(path)?.unwrap_or_default();
     let mut lines = text.lines();
     let body = lines
@@ -120,7 +120,7 @@ fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     Ok(body.and_then(|it| serde_json::from_str(it).ok()))
 }
 
-fn inode_of(folder: &Path) -> Option<Inode> {
+pub(super) fn inode_of(folder: &Path) -> Option<Inode> {
     fs::metadata(folder).ok().map(|it| Inode::of(&it))
 }
 

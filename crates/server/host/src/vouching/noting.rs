@@ -1,18 +1,17 @@
-//! Tells other nodes, or the coordinator, of a commit before its client hears of it.
+//! Has other nodes, or the coordinator, save a commit's position before its client hears of it.
 //!
 //! If both its disks then forget it, the database waits, and does not go on in silence.
 //! [`ThirdParties`] says who is told. All replies that wait for one party share its next message.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{NodeId, NotedCommit};
+use candor_replica::{Holders, NodeId, NotedCommit};
 use candor_router::{Party, THIRD_PARTY_TIMEOUT, ThirdParties};
-use candor_store::Lsn;
+use candor_store::{Epoch, Lsn};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -22,14 +21,21 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::Host;
 use crate::wire::{Question, Response};
 
-const REMEMBER_LEVEL: u64 = 5;
 const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Bounds how fast a node fills etcd.
 const MIN_NOTE_INTERVAL: Duration = Duration::from_millis(10);
 /// A note has up to 70 bytes for each of the node's copies. So this keeps it to 140 KB a second.
 const NOTE_INTERVAL_PER_COPY: Duration = Duration::from_micros(500);
+/// In a larger cluster each node waits longer still, so that all together write no more than so many would.
+const MAX_NODES_AT_FULL_RATE: usize = 8;
 
-type Commits = BTreeMap<DatabaseId, Lsn>;
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Commit {
+    pub point: Lsn,
+    pub timeline: Epoch,
+}
+
+type Commits = BTreeMap<DatabaseId, Commit>;
 
 #[derive(Default)]
 pub(super) struct PromptNotes(Mutex<BTreeMap<Party, Arc<Queue>>>);
@@ -51,7 +57,7 @@ struct Batch {
 }
 
 impl Batch {
-    fn add(&mut self, database: DatabaseId, commit: Lsn) {
+    fn add(&mut self, database: DatabaseId, commit: Commit) {
         let highest = self.commits.entry(database).or_default();
         *highest = commit.max(*highest);
     }
@@ -61,37 +67,30 @@ impl Host {
     pub(crate) async fn await_third_parties(
         &self,
         database: DatabaseId,
-        commit: Lsn,
-        mut parties: ThirdParties,
+        commit: Commit,
+        holders: &Holders,
     ) {
+        let mut parties = self.with_links(|links| ThirdParties::new(holders, links));
         let tell = |party| async move { (party, self.tell_party(party, database, commit).await) };
-        let mut answers = FuturesUnordered::from_iter(parties.first_round().into_iter().map(tell));
-        let (mut head_start, mut is_late) = (pin!(sleep(parties.head_start)), false);
+        let (mut answers, mut late_at) = (FuturesUnordered::new(), None);
+        let mut further = parties.next_group();
         while !parties.may_reply() {
-            let further = tokio::select! {
+            if !further.is_empty() {
+                late_at = parties.head_start().map(|it| Instant::now() + it);
+            }
+            answers.extend(further.into_iter().map(tell));
+            further = tokio::select! {
                 biased;
                 Some((party, has_heard)) = answers.next() => parties.take_answer(party, has_heard),
-                () = &mut head_start, if !is_late => {
-                    is_late = true;
-                    parties.begin_second_round()
+                () = sleep_until(late_at.unwrap_or_else(Instant::now)), if late_at.is_some() => {
+                    parties.next_group()
                 }
             };
-            answers.extend(further.into_iter().map(tell));
         }
-    }
-
-    pub(crate) fn remember_commits(&self, commits: Commits) -> Response {
-        for (database, commit) in commits {
-            match self.find_route(database) {
-                Some(route) => route.update(|it| it.note_confirmed(commit)),
-                None => return Response::Nothing,
-            }
-        }
-        Response::Echo
     }
 
     /// Returns whether the party has heard.
-    async fn tell_party(&self, party: Party, database: DatabaseId, commit: Lsn) -> bool {
+    async fn tell_party(&self, party: Party, database: DatabaseId, commit: Commit) -> bool {
         let start = || {
             let queue = Arc::<Queue>::default();
             (self.0.runtime).spawn(keep_telling(self.clone(), party, queue.clone()));
@@ -111,8 +110,8 @@ impl Host {
 
     async fn tell_node(&self, node: NodeId, commits: &Commits) -> bool {
         // An older build cannot be told. But if it still runs, its copy is about to get the log.
-        let question = match self.level() >= REMEMBER_LEVEL {
-            true => Question::Remember(commits.clone()),
+        let question = match self.nodes_save_commits() {
+            true => Question::Remember(commits.iter().map(|(&id, it)| (id, it.point)).collect()),
             false => Question::Echo,
         };
         let answer = timeout(THIRD_PARTY_TIMEOUT, self.ask(node, question)).await;
@@ -120,30 +119,13 @@ impl Host {
     }
 
     async fn tell_coordinator(&self, commits: &Commits) -> bool {
-        let notes = (commits.iter()).filter_map(|(&id, &it)| Some((id, self.note_of(id, it)?)));
-        let (coordinator, notes) = (&self.0.coordinator, notes.collect());
-        coordinator.note_commits(self.me(), &notes).await.is_ok()
-    }
-
-    /// A note names its timeline, which the record or this node's copy must tell. A copy that has
-    /// not reached the commit's epoch is no holder of it, so then this node is a third party itself.
-    fn note_of(&self, database: DatabaseId, commit: Lsn) -> Option<NotedCommit> {
-        let by_record = self.route(database).read(|route| {
-            let record = route.assignment()?;
-            (record.published_epoch == commit.epoch).then(|| record.timeline.unwrap_or_default())
-        });
-        let by_copy = || {
-            let epochs = self.0.copies.get(&database)?.inspect(|it| {
-                let store = it.replica().store();
-                store.timeline()..=store.end().last.epoch
-            });
-            Some(*epochs.ok().filter(|it| it.contains(&commit.epoch))?.start())
-        };
-        Some(NotedCommit {
-            timeline: by_record.or_else(by_copy)?,
-            position: commit.position,
+        let note_of = |commit: &Commit| NotedCommit {
+            timeline: commit.timeline,
+            position: commit.point.position,
             unix_seconds: self.now().unix_seconds,
-        })
+        };
+        let notes = commits.iter().map(|(&id, it)| (id, note_of(it))).collect();
+        (self.0.coordinator.note_commits(self.me(), &notes).await).is_ok()
     }
 }
 
@@ -165,7 +147,9 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
             batch.has_heard.send_replace(());
             if party == Party::Coordinator && host.0.coordinator.is_etcd() {
                 let copies = host.0.copies.values().count() as u32;
-                sleep_until(began + MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies)).await;
+                let interval = MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies);
+                let crowd = host.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
+                sleep_until(began + interval * crowd).await;
             }
             continue;
         }

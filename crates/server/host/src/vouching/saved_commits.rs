@@ -1,0 +1,121 @@
+//! A node's part as a third party: it saves the commit positions that actives tell it, and tells
+//! them to activations.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use candor_disk::DatabaseId;
+use candor_router::THIRD_PARTY_DISK_TIMEOUT;
+use candor_store::{Epoch, Lsn};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use super::commit_files::CommitFiles;
+use crate::Host;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+
+const SAVING_LEVEL: u64 = 5;
+
+enum Ask {
+    Save(BTreeMap<DatabaseId, Lsn>),
+    /// With the epoch that the asker has claimed.
+    Tell(DatabaseId, Epoch),
+}
+
+/// The questions that wait for the disk.
+#[derive(Default)]
+pub(super) struct SavedCommits {
+    waiting: Mutex<Vec<(Ask, Asker)>>,
+    has_come: Notify,
+    busy_since: Mutex<Option<Instant>>,
+}
+
+impl Host {
+    pub(crate) fn nodes_save_commits(&self) -> bool {
+        self.level() >= SAVING_LEVEL
+    }
+
+    pub(crate) fn save_commits(&self, commits: BTreeMap<DatabaseId, Lsn>, asker: Asker) {
+        // Should the disk fail, this process still knows.
+        for (&database, &commit) in &commits {
+            match self.find_route(database) {
+                Some(route) => route.update(|it| it.note_confirmed(commit)),
+                None => return self.respond(asker, Response::Nothing),
+            }
+        }
+        self.ask_commit_files(Ask::Save(commits), asker);
+    }
+
+    pub(crate) fn tell_saved_commit(&self, database: DatabaseId, claimed: Epoch, asker: Asker) {
+        self.ask_commit_files(Ask::Tell(database, claimed), asker);
+    }
+
+    fn ask_commit_files(&self, ask: Ask, asker: Asker) {
+        let queue = &self.0.memory.saved_commits;
+        let busy_since = *queue.busy_since.lock();
+        if busy_since.is_some_and(|it| it.elapsed() >= THIRD_PARTY_DISK_TIMEOUT) {
+            return self.respond(asker, Response::Nothing);
+        }
+        queue.waiting.lock().push((ask, asker));
+        queue.has_come.notify_one();
+    }
+}
+
+/// One write covers all that has come meanwhile.
+pub(super) async fn keep_answering(host: Host, folder: PathBuf) {
+    let (queue, mut has_failed) = (&host.0.memory.saved_commits, false);
+    let mut files = CommitFiles::new(folder);
+    tokio::spawn(take_room(host.clone()));
+    loop {
+        let asked = std::mem::take(&mut *queue.waiting.lock());
+        if asked.is_empty() {
+            queue.has_come.notified().await;
+            continue;
+        }
+        let identify_folder = host.0.identify_folder.clone();
+        *queue.busy_since.lock() = Some(Instant::now());
+        let working = spawn_blocking(move || {
+            let saves = Vec::from_iter(asked.iter().filter_map(|(ask, _)| match ask {
+                Ask::Save(commits) => Some(commits),
+                Ask::Tell(..) => None,
+            }));
+            let mut outcome = files.read_once(|| identify_folder().map(drop));
+            let is_read = outcome.is_ok();
+            if is_read && !saves.is_empty() {
+                let commits = saves.into_iter().flatten().map(|(&id, &it)| (id, it));
+                outcome = candor_ring::urgently(|| files.save(commits));
+            }
+            (files, asked, is_read, outcome)
+        });
+        let Ok((returned, asked, is_read, outcome)) = working.await else {
+            return;
+        };
+        (files, *queue.busy_since.lock()) = (returned, None);
+        if let Some(error) = outcome.as_ref().err().filter(|_| !has_failed) {
+            tracing::warn!(%error, "cannot keep commit positions in commits-a and commits-b");
+        }
+        has_failed = outcome.is_err();
+        for (ask, asker) in asked {
+            let response = match ask {
+                Ask::Save(_) if !has_failed => Response::Echo,
+                Ask::Tell(database, claimed) if is_read => {
+                    Response::Confirmed(files.get(database).before(claimed))
+                }
+                _ => Response::Nothing,
+            };
+            host.respond(asker, response);
+        }
+    }
+}
+
+/// Writes both files once, so that they can still be overwritten when the disk is full.
+async fn take_room(host: Host) {
+    host.0.roster.await_admission().await;
+    for _ in 0..2 {
+        host.ask(host.me(), Question::Remember(BTreeMap::new()))
+            .await;
+    }
+}
