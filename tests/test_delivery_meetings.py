@@ -141,6 +141,26 @@ class Deliveries(test_sieve.SieveCase):
             self.assertEqual(self.replies([USER], letter(number)), [250])
         self.assertEqual(self.stored(), [("INBOX", it, "site") for it in "01234"])
 
+    def test_a_folder_exists_under_each_spelling_that_fileinto_takes(self):
+        self.begin('require "mailbox"; if mailboxexists "Inbox/Work" { fileinto "Inbox/Work"; }')
+        self.node.imap(USER).ok("CREATE Inbox/Work")
+        self.assertEqual((self.replies([USER], letter(1)), self.stored()), ([250], [("INBOX/Work", "1", "")]))
+
+    def test_an_encoded_attached_message_does_not_make_each_rule_scan_the_whole_mail(self):
+        self.begin('require "body";' + 'if body :contains "absent" { stop; }' * 100 + 'addflag "done";')
+        message = (
+            b"MIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=b\r\n"
+            + letter(1)
+            + b"\r\n--b\r\nContent-Type: message/global\r\nContent-Transfer-Encoding: base64\r\n\r\nDQpoaQ==\r\n"
+            + b"--b\r\nContent-Type: image/png\r\n\r\n"
+            + b"picture\r\n" * 400_000
+        )
+        self.assertEqual((self.replies([USER], message), self.stored()), ([250], [("INBOX", "1", "done")]))
+
+    def test_mail_that_two_addresses_reject_is_not_kept_for_want_of_the_sites_folder(self):
+        self.begin('require "reject"; reject "no";', site='fileinto :copy "Missing";')
+        self.assertEqual((self.replies([USER, ALIAS], letter(1)), self.stored()), ([550, 550], []))
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

@@ -18,6 +18,7 @@ pub fn run(input: &[u8]) {
         trace: b"Delivered-To: ann+x@a.test\r\n",
         content,
         bytes: content.len() as u64,
+        spell_folder: None,
         folders: &[Folder {
             name: "Junk".into(),
             uses: vec!["\\Junk"],

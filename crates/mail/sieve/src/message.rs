@@ -32,6 +32,8 @@ pub struct Message<'a> {
     pub bytes: u64,
     /// May be left empty unless the script needs them.
     pub folders: &'a [Folder],
+    /// Spells a name as those of `folders` are spelled.
+    pub spell_folder: Option<fn(&str) -> String>,
     /// Those of [`Self::earlier_deliveries`] that are known to be another account's.
     pub namesakes: &'a [String],
     /// May be left zero unless the script needs the time.
@@ -117,6 +119,10 @@ impl AddressPart {
 }
 
 impl<'a> Message<'a> {
+    pub(crate) fn folder_name(&self, given: &str) -> String {
+        self.spell_folder.unwrap_or(str::to_owned)(given)
+    }
+
     pub(crate) fn fields(&self) -> impl Iterator<Item = Field<'a>> + use<'a> {
         candor_mime::fields(self.trace).chain(candor_mime::fields(self.content))
     }

@@ -346,6 +346,7 @@ impl Filtering {
                 content: &kept,
                 bytes: bytes + filtering.trace.len() as u64,
                 folders: &facts.folders,
+                spell_folder: Some(canonical_name),
                 namesakes: &facts.namesakes,
                 unix_seconds: facts.unix_seconds,
                 duplicates: &facts.duplicates,

@@ -38,28 +38,50 @@ pub(super) fn values<'a>(
     Ok(values)
 }
 
-/// The same for the parts inside each attached message that has a transfer encoding, at any depth.
+/// The attached messages that have a transfer encoding, and lie in no other such.
+pub(super) fn encoded_messages(
+    message: &Message,
+    fuel: &mut Fuel,
+) -> Result<Vec<FlatPart>, Problem> {
+    let mut parts = message.parts(FlatScanner::sparing_encoded_messages(), fuel)?;
+    parts.retain(|it| it.part.content.is_encoded_message());
+    Ok(parts)
+}
+
+/// Like [`values`], for the parts inside those `attached` messages, at any depth.
 pub(super) fn values_of_attached(
     outermost: &Message,
+    attached: &[FlatPart],
     source: Source,
     types: &[Cow<str>],
     fuel: &mut Fuel,
 ) -> Result<Vec<Vec<u8>>, Problem> {
-    let (mut unread, mut found) = (vec![(Cow::from(outermost.content), false)], Vec::new());
-    while let Some((content, is_attached)) = unread.pop() {
+    let (mut unread, mut found) = (decoded_messages(outermost, attached, fuel)?, Vec::new());
+    while let Some(content) = unread.pop() {
         let message = Message {
             content: &content,
             ..Message::default()
         };
         let parts = message.parts(FlatScanner::sparing_encoded_messages(), fuel)?;
-        if is_attached {
-            let more = values(&message, &parts, source, types, fuel)?;
-            found.extend(more.into_iter().map(Cow::into_owned));
-        }
-        for flat in (parts.iter()).filter(|it| it.part.content.is_encoded_message()) {
-            fuel.spend(UNITS_PER_DECODED_PART)?;
-            unread.push((message.decoded(flat, fuel)?.into_owned().into(), true));
-        }
+        let more = values(&message, &parts, source, types, fuel)?;
+        found.extend(more.into_iter().map(Cow::into_owned));
+        unread.extend(decoded_messages(&message, &parts, fuel)?);
     }
     Ok(found)
+}
+
+fn decoded_messages(
+    message: &Message,
+    parts: &[FlatPart],
+    fuel: &mut Fuel,
+) -> Result<Vec<Vec<u8>>, Problem> {
+    let decode = |flat| {
+        fuel.spend(UNITS_PER_DECODED_PART)?;
+        Ok(message.decoded(flat, fuel)?.into_owned())
+    };
+    (parts
+        .iter()
+        .filter(|it| it.part.content.is_encoded_message()))
+    .map(decode)
+    .collect()
 }

@@ -101,11 +101,12 @@ impl<'a> Run<'a> {
             Test::MailboxExists(names) => {
                 self.fuel.spend(Fuel::STEP * names.len() * folders.len())?;
                 (self.expand_all(names)?.iter())
-                    .all(|name| folders.iter().any(|it| it.is_named(name)))
+                    .map(|name| self.message.folder_name(name))
+                    .all(|name| folders.iter().any(|it| it.is_named(&name)))
             }
             Test::SpecialUseExists { folder, uses } => {
                 self.fuel.spend(Fuel::STEP * uses.len() * folders.len())?;
-                let name = self.expand_optional(folder)?;
+                let name = (self.expand_optional(folder)?).map(|it| self.message.folder_name(&it));
                 let meant = folders
                     .iter()
                     .filter(|it| name.as_ref().is_none_or(|name| it.is_named(name)));
@@ -283,7 +284,11 @@ impl<'a> Run<'a> {
         let fuel = &mut self.fuel;
         values.extend(body::values(self.message, parts, source, types, fuel)?);
         if parts.iter().any(|it| it.part.content.is_encoded_message()) {
-            let attached = body::values_of_attached(self.message, source, types, fuel)?;
+            let encoded = match &self.encoded_messages {
+                Some(encoded) => encoded,
+                None => (self.encoded_messages).insert(body::encoded_messages(self.message, fuel)?),
+            };
+            let attached = body::values_of_attached(self.message, encoded, source, types, fuel)?;
             values.extend(attached.into_iter().map(Cow::from));
         }
         Ok(())
