@@ -54,8 +54,11 @@ class OtherHistories(LockoutCase):
         later = self.archived_moment()
         self.flush()
         self.cluster.destroy()
-        self.cluster = self.restore("one", "--at", before, archive=self.archive.url, archive_key=self.key)
+        self.cluster = self.restore("one", "--at", before)
         self.change_password(ANN)
+        self.cluster.stop()
+        self.cluster.options |= {"archive": self.archive.url, "archive_key": self.key}
+        self.cluster.start()
         self.order("archive begin")
         self.replace_cluster("two", "--at", later, "--history", *first)
         self.assert_only_ann_stays_out(NEW_PASSWORD)

@@ -85,14 +85,14 @@ async fn an_idling_session_makes_one_call_and_then_none() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_no_folder_selected_there_is_nothing_to_ask_or_tell() {
+async fn with_no_folder_selected_only_the_login_is_checked_and_nothing_is_told() {
     let (world, mut other) = World::with_messages(0).await;
     let mut stranger = world.connect(Settings::default()).await;
     stranger.check("IDLE", &["a BAD"]).await;
     let mut client = world.logged_in().await;
     world.take_calls();
     start_idling(&mut client).await;
-    assert!(world.take_calls().is_empty());
+    assert_eq!(world.take_calls().len(), 1);
     other.append("INBOX", &message(1)).await;
     finish(&mut client).await;
 }
