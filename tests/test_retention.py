@@ -153,6 +153,22 @@ class Expiry(Retaining, Steps, ClusterCase):
         self.assertEqual(self.run_ok("expiry"), "Trash expires after 30 days\nJunk expires after 36 hours\n")
         self.assertEqual(self.run_ok("expiry off").count("never expires"), 2)
 
+    def test_a_period_counts_from_when_it_is_turned_on_each_time(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.run_ok("expiry set", "--trash", "3s", "--junk", "never", "--allow-short")
+        for is_turned_off_first in (False, True):
+            self.save(ANN, "Junk")
+            self.save(ANN, "Trash")
+            # By then the mail in Junk has been noted for as long.
+            self.await_empty(ANN, "Trash")
+            if is_turned_off_first:
+                self.run_ok("expiry off")
+            began = time.monotonic()
+            self.run_ok("expiry set", "--trash", "3s", "--junk", "3s", "--allow-short")
+            self.await_empty(ANN, "Junk")
+            self.assertGreater(time.monotonic() - began, 3)
+            self.run_ok("expiry set", "--trash", "3s", "--junk", "1d", "--allow-short")
+
     def test_apps_and_the_history_hear_of_it_and_the_actives_wrong_clock_takes_nothing_early(self):
         self.start(databases=1, users=1).wait_healthy()
         clock, node = Clock(self.folder), self.cluster.nodes[0]

@@ -86,6 +86,11 @@ pub struct ExpiryOrder {
     pub changes: u64,
     pub trash_seconds: Option<u64>,
     pub junk_seconds: Option<u64>,
+    /// When each last got a period after having none. Earlier releases did not record these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trash_since_unix_seconds: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub junk_since_unix_seconds: Option<u64>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.

@@ -9,6 +9,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use candor_cluster::{ExpiryOrder, Orders};
+use candor_host::Host;
 use candor_mail::ExpiryRule;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ use crate::{ApiError, Shared, fleet};
 
 pub use sweeper::Sweeper;
 
+const CLOCK_POLL_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
+const MAX_CLOCK_POLLS: u32 = 50;
 const SHORT_PERIOD_SECONDS: u64 = 24 * 3600;
 
 /// Null keeps a folder's mail for ever. Neither period may be left out.
@@ -37,6 +40,29 @@ fn rule_of(order: Option<ExpiryOrder>) -> ExpiryRule {
         trash_seconds: order.and_then(|it| it.trash_seconds),
         junk_seconds: order.and_then(|it| it.junk_seconds),
     }
+}
+
+/// Leaves out each period that has not passed once since it was turned on.
+fn rule_in_effect(order: Option<ExpiryOrder>, unix_seconds: u64) -> ExpiryRule {
+    let passed = |period: Option<u64>, since: Option<u64>| {
+        period.filter(|&it| since.unwrap_or(0).saturating_add(it) < unix_seconds)
+    };
+    ExpiryRule {
+        trash_seconds: order.and_then(|it| passed(it.trash_seconds, it.trash_since_unix_seconds)),
+        junk_seconds: order.and_then(|it| passed(it.junk_seconds, it.junk_since_unix_seconds)),
+    }
+}
+
+/// By the latest of the clocks that agree. A node that has just started has yet to hear the others'.
+async fn agreed_unix_seconds(host: &Host) -> Result<u64, ApiError> {
+    for _ in 0..MAX_CLOCK_POLLS {
+        if let Some(range) = host.unix_seconds_range() {
+            return Ok(*range.end());
+        }
+        tokio::time::sleep(CLOCK_POLL_PAUSE).await;
+    }
+    let why = "no two nodes agree on the time, from which a period would count. Set their clocks";
+    Err(ApiError::BadRequest(why.into()))
 }
 
 pub(super) async fn show(State(admin): Shared) -> Result<Json<ExpiryRule>, ApiError> {
@@ -63,6 +89,10 @@ pub(super) async fn set(State(admin): Shared, body: Bytes) -> Result<Json<Expiry
         }
         _ => {}
     }
+    let now = match trash_seconds.or(junk_seconds) {
+        Some(_) => Some(agreed_unix_seconds(admin.host()).await?),
+        None => None,
+    };
     let change = |orders: &mut Orders| {
         let order = &mut orders.members.expiry;
         if rule_of(*order)
@@ -72,10 +102,14 @@ pub(super) async fn set(State(admin): Shared, body: Bytes) -> Result<Json<Expiry
             })
         {
             let changes = order.map_or(0, |it| it.changes).saturating_add(1);
+            let with_trash = order.filter(|it| it.trash_seconds.is_some());
+            let with_junk = order.filter(|it| it.junk_seconds.is_some());
             *order = Some(ExpiryOrder {
                 changes,
                 trash_seconds,
                 junk_seconds,
+                trash_since_unix_seconds: with_trash.map_or(now, |it| it.trash_since_unix_seconds),
+                junk_since_unix_seconds: with_junk.map_or(now, |it| it.junk_since_unix_seconds),
             });
         }
         Ok(())

@@ -111,16 +111,12 @@ impl Sweeper {
             let asked = Instant::now();
             self.recorded = Some((self.coordinator.orders().await?.members.expiry, asked));
         }
-        let rule = rule_of(
-            self.recorded
-                .and_then(|it| it.0)
-                .max(self.overseer.expiry_order()),
-        );
-        rule.precision_seconds().ok_or(PutOff::NoRule)?;
+        let order = (self.recorded.and_then(|it| it.0)).max(self.overseer.expiry_order());
+        rule_of(order).precision_seconds().ok_or(PutOff::NoRule)?;
         let range = (self.service.host.unix_seconds_range()).ok_or(PutOff::NoTime)?;
-        let unix_seconds = match bound {
-            TimeBound::Earliest => *range.start(),
-            TimeBound::Latest => *range.end(),
+        let (rule, unix_seconds) = match bound {
+            TimeBound::Earliest => (super::rule_in_effect(order, *range.start()), *range.start()),
+            TimeBound::Latest => (rule_of(order), *range.end()),
         };
         Ok(ExpirySweep { rule, unix_seconds })
     }
