@@ -8,9 +8,11 @@
 
 **Fix.** Beside a long change it takes its messages straight from the call. So it passes whenever it needs one step, which holds up to 1 MiB, as other changes do.
 
-**Cost.** None.
+A larger batch is a long change itself, and an account had one at a time. From level 5 on it can be a *second* change (`long_change::second`), with its own record, held folder, booked space and share of the quota.
+If the first ends sooner, the batch takes its place. So recovery, quarantine and growth finish both without knowing of the second.
 
-**What is left.** A larger batch is a long change itself, and an account has one at a time. It waits, with `* OK Still working`, for 4 minutes at most.
-A second one would need its own record, held folders, booked space and share of the quota, and each of recovery, quarantine, salvage and growth would have to finish both. That was not built.
+**Cost.** Two more records while it lasts.
 
-**Tests.** `a_large_batch_goes_on_beside_a_copy_too`. `so_does_a_batch_that_is_a_long_change_itself` is expected to fail.
+**What is left.** A large batch still waits for a long RENAME, for a change that is still checking its messages against the limits, and if two long changes are under way already.
+
+**Tests.** `a_large_batch_goes_on_beside_a_copy_too`, `so_does_a_batch_that_is_a_long_change_itself`, `a_second_change_holds_its_folder_and_its_room_and_outlasts_the_first`.

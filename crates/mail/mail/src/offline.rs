@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use candor_store::{Epoch, Interrupt, PAYLOAD_BYTES, PageId, Payload};
 use candor_store::{ReadPages, VerifiedPage, WritePages};
-use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
 use crate::job::{Stop, Stride};
@@ -95,6 +94,26 @@ impl Offline {
         found.map_err(|stop| Unanswered::new(stop, wanted))
     }
 
+    /// The folder and UIDs of a batch that goes on beside the long change. Ask before any query, too.
+    pub fn second_change(
+        &self,
+        account: &Address,
+    ) -> Result<Option<(FolderId, Range<u32>)>, Unanswered> {
+        let mut wanted = Vec::new();
+        let found = match Mailbox::open_beside(&mut Attempt::new(self, &mut wanted), account, None)
+        {
+            Err(Stop::Unfinished) => Ok(None),
+            opened => opened.map(|it| it.holding?.second_target),
+        };
+        let held = found.map_err(|stop| Unanswered::new(stop, wanted))?;
+        Ok(held.map(|it| {
+            (
+                it.id,
+                it.uid_next.0.saturating_sub(it.arrivals as u32)..it.uid_next.0,
+            )
+        }))
+    }
+
     fn attempt_query(
         &self,
         request: &Request,
@@ -119,10 +138,11 @@ impl Offline {
         loop {
             wanted.clear();
             let mut attempt = Attempt::new(self, wanted);
-            let progress = request::resume(&mut attempt, account, Stride::USUAL)?;
+            _ = request::resume(&mut attempt, account, Stride::USUAL)?;
+            let mailbox = Mailbox::find(&mut attempt, account)?;
             let written = attempt.written;
             self.changed.extend(written);
-            if progress == Progress::Done {
+            if mailbox.is_none_or(|it| !it.header.has_long_change) {
                 return Ok(());
             }
         }

@@ -16,7 +16,7 @@ use candor_tree::value::INLINE_BYTES;
 
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
-use crate::schema::Charge;
+use crate::schema::{Charge, Header};
 use crate::{Flags, Refusal};
 
 /// A message's entry, its place in the index, and its record, with the usual few keywords.
@@ -29,6 +29,20 @@ const MAX_OPEN_UPLOAD_BYTES: u64 = 2 << 30;
 pub(crate) const MAX_HINT_BYTES: u64 = 2 << 20;
 
 impl Charge {
+    /// What is left of it once the usage has gone from `before` to `after`.
+    pub fn less_growth(self, before: &Header, after: &Header) -> Self {
+        let less =
+            |left: u64, before: u64, after: u64| left.saturating_sub(after.saturating_sub(before));
+        Self {
+            mail_bytes: less(self.mail_bytes, before.bytes, after.bytes),
+            overhead_bytes: less(
+                self.overhead_bytes,
+                before.overhead_bytes,
+                after.overhead_bytes,
+            ),
+        }
+    }
+
     pub fn plus(self, other: Self) -> Self {
         Self {
             mail_bytes: self.mail_bytes.saturating_add(other.mail_bytes),
@@ -55,7 +69,8 @@ impl Mailbox<'_> {
     pub fn require_room(&self, charge: Charge) -> Result<()> {
         match self.holding {
             // A long change has half changed the usage. Only its end can tell that there is no room.
-            Some(it) => (self.check_quota(charge.plus(it.charge))).map_err(|_| Stop::Unfinished),
+            Some(it) => (self.check_quota(charge.plus(it.charge).plus(it.second_charge)))
+                .map_err(|_| Stop::Unfinished),
             None => self.check_quota(charge),
         }
     }

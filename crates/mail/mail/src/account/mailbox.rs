@@ -33,6 +33,7 @@ pub(crate) struct Mailbox<'a> {
     pub is_salvaged: bool,
     /// Present if it was opened beside a long change.
     pub holding: Option<Holding>,
+    pub is_beside_rename: bool,
     pub is_under_legal_hold: bool,
     /// Its listing says that a sweep has seen all of its Trash and Junk.
     pub has_noted_arrivals: bool,
@@ -132,6 +133,7 @@ impl<'a> Mailbox<'a> {
             id_salt: 0,
             is_salvaged: false,
             holding: None,
+            is_beside_rename: false,
             is_under_legal_hold: listing.held_since().is_some(),
             has_noted_arrivals: listing.oldest_arrivals.is_some(),
         })

@@ -26,14 +26,14 @@ pub(crate) fn recipient(
     let (mut quota, mut script) = (None, None);
     // Beside a long change the usage is not known, and the delivery itself finds out about room.
     if listing.account.quota_bytes.is_some()
-        && !Mailbox::open_for_delivery(pages, address, Some(&listing), &[])?
+        && !Mailbox::open_for_delivery(pages, address, Some(&listing))?
             .header
             .has_long_change
     {
         quota = accounts::quota(pages, address)?;
     }
     if listing.access.has_active_script {
-        let mailbox = Mailbox::open_for_delivery(pages, address, Some(&listing), &[])?;
+        let mailbox = Mailbox::open_for_delivery(pages, address, Some(&listing))?;
         if let Some(name) = mailbox.scripts(pages)?.active {
             script = Some(records::require(
                 pages,

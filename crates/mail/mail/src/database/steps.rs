@@ -241,7 +241,7 @@ impl Database {
             return None;
         }
         let progress = (self.replica).write(attempt.id, |pages| {
-            request::resume(pages, account, self.stride)
+            request::resume_for(pages, call, self.stride)
         });
         Some(progress.map(|progress| match progress {
             Progress::More => Stage::Resume,

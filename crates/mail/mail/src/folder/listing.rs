@@ -93,6 +93,12 @@ impl Mailbox<'_> {
                 folders.push((key.to_vec(), folder));
             }
         }
+        if let Some(renaming) = self.renaming(pages)? {
+            for (key, _) in &mut folders {
+                *key = renaming.key_at_end(key)?;
+            }
+            folders.sort_by(|one, other| one.0.cmp(&other.0));
+        }
         merge(folders, &subscriptions)
     }
 }

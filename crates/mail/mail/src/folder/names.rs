@@ -88,6 +88,9 @@ impl Named {
 /// The names given to these are canonical, except where they come straight from a request.
 impl Mailbox<'_> {
     pub fn named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Option<Named>> {
+        if let Some(renaming) = self.renaming(pages)? {
+            return renaming.named_at_end(pages, self.tree()?, name);
+        }
         match self.tree {
             Some(tree) => records::get(pages, tree, &NameList::Folders.key(name)),
             None => Ok((self.first_folders(pages)?.into_iter())

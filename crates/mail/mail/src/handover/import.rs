@@ -134,9 +134,11 @@ fn adopt(
 /// Only an account from a forced or restored source can bring one. Nobody waits for its answer, and
 /// here its id may be another change's.
 fn disown_long_change(pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
-    if let Some(mut intent) = records::get::<Intent>(pages, tree, keys::INTENT)? {
-        intent.receipt.number = u64::MAX;
-        records::put(pages, tree, keys::INTENT, &intent)?;
+    for key in [keys::INTENT, keys::SECOND_INTENT] {
+        if let Some(mut intent) = records::get::<Intent>(pages, tree, key)? {
+            intent.receipt.number = u64::MAX;
+            records::put(pages, tree, key, &intent)?;
+        }
     }
     Ok(())
 }

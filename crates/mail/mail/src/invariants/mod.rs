@@ -182,7 +182,15 @@ fn check_mailbox(
     for key in all_keys(pages, tree, hidden::all())? {
         entries.push(records::require::<Hidden>(pages, tree, &key)?.entry);
     }
-    bodies::check(pages, &mailbox, task.as_ref(), &entries)?;
+    let second = records::get::<Intent>(pages, tree, keys::SECOND_INTENT)?.map(|it| it.task);
+    let holding = records::get::<crate::schema::Holding>(pages, tree, keys::HOLDING)?;
+    let is_held = holding.is_some_and(|it| it.second_target.is_some());
+    ensure!(
+        second.is_some() == is_held,
+        "a second task holds its folder",
+        address
+    );
+    bodies::check(pages, &mailbox, second.or(task).as_ref(), &entries)?;
     tails::check(pages, address, tree)?;
     match leaks {
         Leaks::Forbidden => bodies::check_values_are_used(pages, tree, drafts),

@@ -9,6 +9,8 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{Progress, Tree};
 
+use super::second;
+use crate::CallId;
 use crate::account::disk_space;
 use crate::account::limits;
 use crate::account::mailbox::Mailbox;
@@ -18,7 +20,7 @@ use crate::folder::validity;
 use crate::job::meter::{CHANGE_WORK, Meter, WriteMeter};
 use crate::job::{Result, Stop, Stride, Time};
 use crate::message::{flags, stored, uploads};
-use crate::schema::{Batch, Charge, keys};
+use crate::schema::{Advance, Batch, Charge, Task, keys};
 use crate::{
     Answer, BatchMessage, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
     MAX_STRUCTURE_BYTES, NewBatch, NewMessage, PIECE_BYTES, Uid, check_batch_size,
@@ -27,14 +29,50 @@ use crate::{
 /// The first message may have one however short it is.
 const MAX_UPLOADS: usize = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;
 
+/// A batch within both of these takes one step.
+const SMALL_BATCH_BYTES: usize = 256 << 10;
+const WORK_OF_LARGEST_ENTRY: usize = 512;
+
 impl Batch {
+    /// `None` if it has become a long change.
+    pub fn begin(
+        pages: &mut dyn WritePages,
+        mut mailbox: Mailbox,
+        (folder, new): (&str, &NewBatch),
+        id: CallId,
+        (now, stride): (Time, Stride),
+    ) -> Result<Option<Answer>> {
+        let is_small = new.end_of_spool.len() <= SMALL_BATCH_BYTES
+            && new.messages.len() * WORK_OF_LARGEST_ENTRY <= stride.records();
+        let (is_beside, is_whole) = (mailbox.holding.is_some(), new.spool.1 == 0);
+        let is_second = !(is_whole && is_small) && second::may_begin(pages, &mailbox)?;
+        let is_at_once = is_beside && !is_second;
+        if is_at_once && !is_whole {
+            return Err(Stop::Unfinished);
+        }
+        let (batch, bytes) = Self::claim(pages, &mut mailbox, folder, new)?;
+        if is_at_once {
+            return batch
+                .add_at_once(pages, mailbox, &new.end_of_spool, stride)
+                .map(Some);
+        }
+        let (tree, (spool, uploaded)) = (mailbox.tree()?, new.spool);
+        uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
+        uploads::claim(pages, tree, spool, spooled_bytes(&batch.messages))?;
+        let task = Task::Append(batch);
+        match is_second {
+            true => second::begin(pages, mailbox, id, task, bytes)?,
+            false => super::put_off(pages, mailbox, id, task, Advance::admitted(bytes))?,
+        }
+        Ok(None)
+    }
+
     /// Also gives how much the batch will add to the disk.
-    pub fn claim(
+    fn claim(
         pages: &mut dyn WritePages,
         mailbox: &mut Mailbox,
         folder: &str,
         new: &NewBatch,
-        now: Time,
     ) -> Result<(Self, u64)> {
         let messages = checked(new)?;
         let count = messages.len() as u64;
@@ -51,11 +89,6 @@ impl Batch {
         let disk_bytes = body_bytes + charge.overhead_bytes;
         disk_space::require(pages, disk_bytes)?;
         let tree = mailbox.ensure_tree(pages)?;
-        let (spool, uploaded) = new.spool;
-        if mailbox.holding.is_none() {
-            uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
-            uploads::claim(pages, tree, spool, spooled_bytes(&messages))?;
-        }
         for (upload, bytes) in messages.iter().filter_map(|message| message.uploaded) {
             uploads::claim(pages, tree, upload, bytes)?;
         }
@@ -63,14 +96,14 @@ impl Batch {
             folder: folder.id,
             modseq: folder.next_modseq()?,
             first: folder.next_uid(),
-            spool,
+            spool: new.spool.0,
             messages,
         };
         Ok((batch, disk_bytes))
     }
 
-    /// Beside another long change, a batch is added in one step or waits. Its whole `spool` is in the call.
-    pub fn add_at_once(
+    /// Beside another long change. It waits if one step is not enough. Its whole `spool` is in the call.
+    fn add_at_once(
         &self,
         pages: &mut dyn WritePages,
         mut mailbox: Mailbox,

@@ -29,6 +29,9 @@ use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 /// million close ones.
 const MAX_SET_BYTES: usize = CHUNK_BYTES - flags::MAX_KEYWORDS_BYTES - 1024;
 
+const MANY_MESSAGES: u64 = 1000;
+const NEAR_QUOTA_BYTES: u64 = 1 << 30;
+
 /// Refuses a set unless it and each of its subsets fit in a record.
 fn storable(mut uids: UidSet) -> Result<UidSet> {
     // Without runs, no subset is longer than the set.
@@ -109,6 +112,13 @@ impl Plan {
             mail_bytes: folder.bytes,
             overhead_bytes: folder.overhead_bytes,
         };
+        // Near the quota, the mail that comes meanwhile must know just how much a long copy of a part adds.
+        let is_large_part =
+            (MANY_MESSAGES..folder.messages).contains(&uids.len()) && mailbox.holding.is_none();
+        let whole_folder = whole_folder.plus(Charge {
+            mail_bytes: u64::from(is_large_part) * NEAR_QUOTA_BYTES,
+            overhead_bytes: 0,
+        });
         let needs_survey = !remove
             && match (mailbox.require_room(whole_folder))
                 .and_then(|()| disk_space::require_for_entries(pages, folder.overhead_bytes))

@@ -12,18 +12,17 @@ use crate::job::{Result, Stop};
 use crate::schema::{
     Action, Advance, Charge, FolderState, HeldFolder, Holding, Listing, Plan, Task,
 };
-use crate::schema::{Intent, keys, records};
+use crate::schema::{Header, Intent, Renaming, keys, records};
 use crate::{Address, Change, FolderId, Refusal, Uid, canonical_name};
 
 impl Change {
     /// Whether it is tried beside a long change, rather than after it.
     pub(crate) fn may_pass_long_change(&self) -> bool {
         self.source_folder().is_some()
-            || matches!(self, Self::AppendBatch { batch, .. }
-                if batch.spool.1 == 0)
             || matches!(
                 self,
                 Self::Append { .. }
+                    | Self::AppendBatch { .. }
                     | Self::AppendEach { .. }
                     | Self::File { .. }
                     | Self::NoteSending { .. }
@@ -31,14 +30,14 @@ impl Change {
             )
     }
 
-    /// `None` unless a delivery makes such a change.
-    fn folders_of_delivery(&self) -> Option<Vec<&str>> {
-        match self {
-            Self::Append { folder, .. } => Some(vec![folder]),
-            Self::File { filings, .. } => Some(filings.iter().map(|it| &*it.folder).collect()),
-            Self::NoteSending { .. } | Self::NoteSeen { .. } => Some(Vec::new()),
-            _ => None,
-        }
+    fn is_of_delivery(&self) -> bool {
+        matches!(
+            self,
+            Self::Append { .. }
+                | Self::File { .. }
+                | Self::NoteSending { .. }
+                | Self::NoteSeen { .. }
+        )
     }
 
     fn source_folder(&self) -> Option<FolderId> {
@@ -73,23 +72,39 @@ impl<'a> Mailbox<'a> {
         mailbox.holding.map(|_| mailbox).ok_or(Stop::Unfinished)
     }
 
-    /// Like [`Mailbox::open_beside`], and also beside a RENAME that concerns none of these folders.
+    /// Like [`Mailbox::open_beside`], and also beside a RENAME, whose folders it shows under their new names.
     pub fn open_for_delivery(
         pages: &mut dyn ReadPages,
         address: &'a Address,
         listing: Option<&Listing>,
-        folders: &[&str],
     ) -> Result<Self> {
         match Self::open_beside(pages, address, listing) {
             Err(Stop::Unfinished) => {}
             opened => return opened,
         }
         let mailbox = Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
-        let Intent { task, .. } = records::require(pages, mailbox.tree()?, keys::INTENT)?;
-        match task {
-            Task::Rename(it) if !folders.iter().any(|name| it.concerns(name)) => Ok(mailbox),
-            _ => Err(Stop::Unfinished),
+        let mailbox = Self {
+            is_beside_rename: true,
+            ..mailbox
+        };
+        mailbox
+            .renaming(pages)?
+            .map(|_| mailbox)
+            .ok_or(Stop::Unfinished)
+    }
+
+    /// The RENAME beside which it was opened.
+    pub fn renaming(&self, pages: &mut dyn ReadPages) -> Result<Option<Renaming>> {
+        if !self.is_beside_rename {
+            return Ok(None);
         }
+        Ok(match records::require(pages, self.tree()?, keys::INTENT)? {
+            Intent {
+                task: Task::Rename(renaming),
+                ..
+            } => Some(renaming),
+            _ => None,
+        })
     }
 
     pub fn open_for(
@@ -101,8 +116,8 @@ impl<'a> Mailbox<'a> {
         if !change.may_pass_long_change() {
             return Self::open_with(pages, address, listing);
         }
-        if let Some(folders) = change.folders_of_delivery() {
-            return Self::open_for_delivery(pages, address, listing, &folders);
+        if change.is_of_delivery() {
+            return Self::open_for_delivery(pages, address, listing);
         }
         let mailbox = Self::open_beside(pages, address, listing)?;
         (change.source_folder()).map_or(Ok(()), |id| mailbox.require_unheld(id))?;
@@ -135,8 +150,13 @@ impl<'a> Mailbox<'a> {
     }
 
     fn held(&self, id: FolderId) -> Option<HeldFolder> {
-        let Holding { source, target, .. } = self.holding?;
-        [target, source]
+        let Holding {
+            source,
+            target,
+            second_target,
+            ..
+        } = self.holding?;
+        [target, source, second_target]
             .into_iter()
             .flatten()
             .find(|it| it.id == id)
@@ -150,8 +170,36 @@ pub(super) fn save(
     task: &Task,
     advance: &Advance,
 ) -> Result<()> {
-    let holding = match task {
-        Task::Rename(_) => return Ok(()),
+    match of_task(pages, mailbox, task, advance)? {
+        Some(holding) => records::put(pages, mailbox.tree()?, keys::HOLDING, &holding),
+        None => Ok(()),
+    }
+}
+
+/// After a step, so that what it has added does not count against the quota twice.
+pub(super) fn count_step(
+    pages: &mut dyn WritePages,
+    mailbox: &Mailbox,
+    before: &Header,
+) -> Result<()> {
+    let tree = mailbox.tree()?;
+    if mailbox.quota_bytes.is_some()
+        && let Some(mut holding) = records::get::<Holding>(pages, tree, keys::HOLDING)?
+    {
+        holding.charge = holding.charge.less_growth(before, &mailbox.header);
+        records::put(pages, tree, keys::HOLDING, &holding)?;
+    }
+    Ok(())
+}
+
+pub(super) fn of_task(
+    pages: &mut dyn ReadPages,
+    mailbox: &Mailbox,
+    task: &Task,
+    advance: &Advance,
+) -> Result<Option<Holding>> {
+    Ok(Some(match task {
+        Task::Rename(_) => return Ok(None),
         Task::Messages(plan) | Task::EmptyInbox(plan) => of_plan(pages, mailbox, plan, advance)?,
         &Task::Remove(id) => Holding {
             source: Some(HeldFolder::new(id, Default::default(), Uid(0), 0)),
@@ -172,10 +220,10 @@ pub(super) fn save(
                     arrivals,
                 )),
                 charge: charges.fold(Charge::default(), Charge::plus),
+                ..Holding::default()
             }
         }
-    };
-    records::put(pages, mailbox.tree()?, keys::HOLDING, &holding)
+    }))
 }
 
 fn of_plan(
@@ -186,8 +234,8 @@ fn of_plan(
 ) -> Result<Holding> {
     let mut holding = Holding {
         source: Some(HeldFolder::new(plan.folder, plan.modseq, Uid(0), 0)),
-        target: None,
         charge: advance.surveyed,
+        ..Holding::default()
     };
     if let Action::Copy {
         to,

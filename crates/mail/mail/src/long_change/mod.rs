@@ -11,6 +11,7 @@ mod gathering;
 mod holding;
 pub(crate) mod removal;
 pub(crate) mod renaming;
+pub(crate) mod second;
 pub(crate) mod unfinished;
 mod visit;
 
@@ -69,11 +70,12 @@ pub(crate) fn begin(
     (task, mut advance): (Task, Advance),
     stride: Stride,
 ) -> Result<Option<Answer>> {
-    let meter = &mut Meter::with_stride(pages, stride);
+    let (meter, before) = (&mut Meter::with_stride(pages, stride), mailbox.header);
     if task.step(meter, &mut mailbox, &mut advance)? == Progress::Done {
         return task.answer(pages, &mailbox, advance).map(Some);
     }
-    put_off(pages, mailbox, id, task, advance).map(|()| None)
+    put_off(pages, mailbox, id, task, advance)?;
+    holding::count_step(pages, &mailbox, &before).map(|()| None)
 }
 
 /// Closes the mailbox, and leaves the task's steps to later transactions.
@@ -85,7 +87,7 @@ pub(crate) fn put_off(
     mut advance: Advance,
 ) -> Result<()> {
     advance.saved_unix_seconds = mailbox.saving_unix_seconds;
-    // A mailbox has one at a time.
+    // Only a batch can be a second one.
     if mailbox.header.has_long_change {
         return Err(Stop::Unfinished);
     }
@@ -122,13 +124,17 @@ pub(crate) fn resume(
     }
     let (booked_bytes, was_applying) = (advance.booked_bytes(), advance.is_applying());
     disk_space::require_step(pages, booked_bytes)?;
-    let meter = &mut Meter::with_stride(pages, stride);
+    let (meter, before) = (&mut Meter::with_stride(pages, stride), mailbox.header);
     let receipt = match task.step(meter, &mut mailbox, &mut advance) {
         Ok(Progress::More) => {
             // The survey may have ended, and then knows what the change will add.
-            if !was_applying && tree.get(pages, keys::HOLDING)?.is_some() {
+            if !was_applying
+                && !matches!(task, Task::Remove(_))
+                && tree.get(pages, keys::HOLDING)?.is_some()
+            {
                 holding::save(pages, &mailbox, &task, &advance)?;
             }
+            holding::count_step(pages, &mailbox, &before)?;
             save_advance(pages, tree, &advance)?;
             return Ok(Progress::More);
         }
@@ -146,8 +152,10 @@ pub(crate) fn resume(
     records::delete(pages, tree, keys::INTENT)?;
     records::delete(pages, tree, keys::ADVANCE)?;
     records::delete(pages, tree, keys::HOLDING)?;
-    unfinished::remove(pages, mailbox.address)?;
-    mailbox.header.has_long_change = false;
+    if !second::promote(pages, &mailbox)? {
+        unfinished::remove(pages, mailbox.address)?;
+        mailbox.header.has_long_change = false;
+    }
     mailbox.save(pages)?;
     receipts::conclude(pages, id, &receipt)?;
     Ok(Progress::Done)

@@ -3,8 +3,8 @@
 //! Only names move. Each folder keeps its id, and so the sessions that have it selected. It keeps its
 //! UIDVALIDITY too, unless its new name may have had a higher one, or the same for other mail.
 
-use candor_store::WritePages;
-use candor_tree::Progress;
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{Progress, Tree};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
@@ -68,10 +68,33 @@ impl Renaming {
     /// Whether it may take that name away or give it out.
     pub fn concerns(&self, name: &str) -> bool {
         let name = canonical_name(name);
-        let mut rests = [&self.from, &self.to]
-            .into_iter()
-            .filter_map(|it| name.strip_prefix(it));
-        rests.any(|it| it.is_empty() || it.starts_with(SEPARATOR))
+        below(&self.from, &name)
+            .or(below(&self.to, &name))
+            .is_some()
+    }
+
+    /// What the name will stand for once this is done.
+    pub fn named_at_end(
+        &self,
+        pages: &mut dyn ReadPages,
+        tree: Tree,
+        name: &str,
+    ) -> Result<Option<Named>> {
+        if below(&self.from, name).is_some() {
+            return Ok(None);
+        }
+        let mut named = |name: &str| records::get(pages, tree, &NameList::Folders.key(name));
+        match (named(name)?, below(&self.to, name)) {
+            (None, Some(rest)) => named(&[&self.from, rest].concat()),
+            (found, _) => Ok(found),
+        }
+    }
+
+    pub fn key_at_end(&self, key: &[u8]) -> Result<Vec<u8>> {
+        Ok(match below(&self.from, &NameList::parse(key)?) {
+            Some(rest) => NameList::Folders.key(&[&self.to, rest].concat()),
+            None => key.to_vec(),
+        })
     }
 
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
@@ -145,4 +168,10 @@ impl Renaming {
         let new = [&self.to, rest].concat();
         Ok((old, new))
     }
+}
+
+/// The rest of the name, if it is `top` or lies under that.
+fn below<'n>(top: &str, name: &'n str) -> Option<&'n str> {
+    name.strip_prefix(top)
+        .filter(|it| it.is_empty() || it.starts_with(SEPARATOR))
 }

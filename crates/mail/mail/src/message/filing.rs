@@ -37,6 +37,12 @@ impl Mailbox<'_> {
                     .named(pages, &canonical_name(&filing.folder))?
                     .is_none()
             {
+                if self
+                    .renaming(pages)?
+                    .is_some_and(|it| it.concerns(&filing.folder))
+                {
+                    return Err(Stop::Unfinished);
+                }
                 self.create_folder(pages, &filing.folder, uses)?;
                 self.set_subscribed(pages, &filing.folder, true)?;
             }

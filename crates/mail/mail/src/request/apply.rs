@@ -165,22 +165,9 @@ pub(super) fn apply(
         &Change::NoteSending { id, step } => {
             return open(pages)?.note_sending(pages, id, step).map(Some);
         }
-        Change::AppendBatch { folder, batch: new } => {
-            let mut mailbox = open(pages)?;
-            let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, new, now)?;
-            if mailbox.holding.is_some() {
-                return batch
-                    .add_at_once(pages, mailbox, &new.end_of_spool, stride)
-                    .map(Some);
-            }
-            long_change::put_off(
-                pages,
-                mailbox,
-                call.id,
-                Task::Append(batch),
-                Advance::admitted(bytes),
-            )?;
-            return Ok(None);
+        Change::AppendBatch { folder, batch } => {
+            let mailbox = open(pages)?;
+            return Batch::begin(pages, mailbox, (folder, batch), call.id, (now, stride));
         }
         Change::Store {
             folder,

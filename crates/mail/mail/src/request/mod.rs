@@ -112,6 +112,25 @@ pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal)
     }
 }
 
+/// Like [`resume`], but a call whose own change goes on beside that one takes its own further.
+pub(crate) fn resume_for(
+    pages: &mut dyn WritePages,
+    call: &Call,
+    stride: Stride,
+) -> Result<Progress> {
+    let address = &call.request.account;
+    if matches!(
+        call.request.operation,
+        crate::Operation::Change(Change::AppendBatch { .. })
+    ) && let Some(mailbox) =
+        Mailbox::find(pages, address)?.filter(|it| it.header.has_long_change)
+        && let Some(progress) = long_change::second::resume(pages, mailbox, call.id, stride)?
+    {
+        return Ok(progress);
+    }
+    resume(pages, address, stride)
+}
+
 /// Takes the account's long change, if it has one, one bounded step further.
 pub(crate) fn resume(
     pages: &mut dyn WritePages,

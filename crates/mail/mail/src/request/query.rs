@@ -75,7 +75,7 @@ pub(crate) fn query(
         },
         &Query::StandIns { timeline } => Answer::StandIns(open(pages)?.stand_ins(pages, timeline)?),
         &Query::Seen { id, unix_seconds } => {
-            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref(), &[])?;
+            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref())?;
             Answer::Seen(mailbox.has_seen(pages, id, unix_seconds)?)
         }
         &Query::Uidls { part } => Answer::Uidls(open(pages)?.uidls(pages, part)?),
@@ -117,6 +117,14 @@ pub(crate) fn query(
             } = Mailbox::open_with(pages, address, listing.as_ref())?.header;
             Answer::Usage { messages, bytes }
         }
+        // A script asks this at delivery.
+        Query::Names {
+            with_subscriptions: false,
+            even_if_many: true,
+        } if request.incarnation.is_none() && salvaging.is_none() => {
+            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref())?;
+            Answer::Names(mailbox.list_names(pages, false)?)
+        }
         &Query::Names {
             with_subscriptions,
             even_if_many,
@@ -127,7 +135,7 @@ pub(crate) fn query(
         Query::Subscribed => open(pages)?.list_subscribed(pages)?,
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::HasFolder { name } => {
-            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref(), &[name])?;
+            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref())?;
             let named = mailbox.named(pages, &crate::canonical_name(name))?;
             named.map(|_| Answer::Done).ok_or(Refusal::NoSuchFolder)?
         }

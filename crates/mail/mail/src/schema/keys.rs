@@ -15,6 +15,7 @@
 //! 6, 2, folder u32, group u32        ChunkGroup
 //! 6, 3, folder u32, chunk u32        FlagChunk
 //! 6, 4                               Holding: the folders of the long change
+//! 6, 5 or 6                          like 6, 0 or 1, of a batch that goes on beside it
 //! 6, 9, chunk u64                    the copies of stored messages, a byte for each
 //! 7, folder u32, modseq u64, uid u32 (empty) each message by its last change, unless there are runs
 //! 8, folder u32, uid u32             Entry
@@ -59,6 +60,8 @@ pub(crate) const ADVANCE: &[u8] = &[6, 1];
 const CHUNK_GROUP: &[u8] = &[6, 2];
 const FLAG_CHUNK: &[u8] = &[6, 3];
 pub(crate) const HOLDING: &[u8] = &[6, 4];
+pub(crate) const SECOND_INTENT: &[u8] = &[6, 5];
+pub(crate) const SECOND_ADVANCE: &[u8] = &[6, 6];
 const COPY_COUNTS: &[u8] = &[6, 9];
 pub(crate) const COPY_CHUNK_IDS: u64 = 256;
 const ENTRY: u8 = 8;

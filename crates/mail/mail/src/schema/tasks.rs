@@ -102,8 +102,11 @@ record! {
     struct Holding {
         1 => source: Option<HeldFolder>,
         2 => target: Option<HeldFolder>,
-        /// The change will add no more than this, unless it can still be refused.
+        /// The change's further steps will add no more than this, unless it can still be refused.
         3 => charge: Charge,
+        /// Level 5. The same two, of a batch that goes on beside it.
+        4 => second_target: Option<HeldFolder>,
+        5 => second_charge: Charge,
     }
 
     #[derive(Clone, Copy)]

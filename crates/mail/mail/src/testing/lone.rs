@@ -109,8 +109,7 @@ impl Lone {
             let stop = match self.attempt(call) {
                 Ok(Some(reply)) => return Ok(self.claim(&call.request, reply)),
                 Ok(None) | Err(Stop::Unfinished) => {
-                    match self.write(|pages| request::resume(pages, &call.request.account, stride))
-                    {
+                    match self.write(|pages| request::resume_for(pages, call, stride)) {
                         Ok(_) => continue,
                         Err(stop) => stop,
                     }

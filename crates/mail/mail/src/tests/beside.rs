@@ -32,8 +32,11 @@ fn beside(lone: &mut Lone, operation: Operation) -> Option<Answer> {
     let call = lone.new_call(ANN, operation);
     let answer = match lone.attempt(&call) {
         Err(Stop::Unfinished) => None,
-        reply => Some(reply.unwrap().expect("no second long change").answer),
+        Ok(None) => Some(lone.call(&call).unwrap().answer),
+        reply => reply.unwrap().map(|it| it.answer),
     };
+    let usage = lone.new_call(ANN, Operation::Query(Query::Usage));
+    assert!(matches!(lone.attempt(&usage), Err(Stop::Unfinished)));
     (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
     answer
 }
@@ -177,7 +180,7 @@ fn a_half_changed_usage_neither_bounces_mail_nor_lets_it_exceed_the_quota() {
 }
 
 #[test]
-fn mail_passes_a_long_rename_unless_it_is_for_one_of_those_names() {
+fn mail_passes_a_long_rename_and_finds_its_folders_under_their_new_names() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, Change::SetQuota { bytes: Some(1000) });
     for name in (0..2000)
@@ -191,13 +194,33 @@ fn mail_passes_a_long_rename_unless_it_is_for_one_of_those_names() {
     for (name, uid) in [
         (INBOX, Some(1)),
         ("Older", Some(1)),
-        ("Old/999", None),
-        ("New", None),
-        ("New/999", None),
+        ("New", Some(1)),
+        ("New/999", Some(1)),
     ] {
         assert_eq!(deliver(&mut lone, name, 5), uid, "{name}");
     }
+    let has_old = Query::HasFolder {
+        name: "Old/999".into(),
+    };
+    assert_eq!(lone.ask(ANN, has_old), Err(Refusal::NoSuchFolder));
+    let create = Change::File {
+        filings: vec![Filing {
+            folder: "Old/999".into(),
+            flags: Flags::default(),
+            creates: Some(Uses::NONE),
+        }],
+        redirects: Vec::new(),
+        message: message(5),
+    };
+    assert_eq!(beside(&mut lone, Operation::Change(create)), None);
     assert_eq!(beside(&mut lone, Operation::Query(ALL_NAMES)), None);
+    let for_script = Query::Names {
+        with_subscriptions: false,
+        even_if_many: true,
+    };
+    let listed = beside(&mut lone, Operation::Query(for_script.clone()));
+    assert_eq!(lone.open(ANN, "New/999").uids, set(1..=1));
+    assert!(listed == lone.ask(ANN, for_script).ok());
     let renamed = lone
         .folder_names()
         .into_iter()
@@ -248,9 +271,70 @@ fn a_large_batch_goes_on_beside_a_copy_too() {
     }
 }
 
-// Known issue, expected to fail: a mailbox has one long change at a time.
 #[test]
-#[should_panic(expected = "it waits")]
 fn so_does_a_batch_that_is_a_long_change_itself() {
     append_two_beside_a_copy(900_000, "Other").expect("it waits");
+    assert_eq!(append_two_beside_a_copy(900_000, "Copies"), None);
+}
+
+#[test]
+fn a_second_change_holds_its_folder_and_its_room_and_outlasts_the_first() {
+    for is_removal in [false, true] {
+        let (mut lone, inbox) = with_mail();
+        let messages = [900_000, 800_000, 700_000].map(message);
+        let batch = lone.spool(ANN, "Other", &messages);
+        let copies = u64::from(!is_removal) * u64::from(MESSAGES);
+        let bytes = Some(10 * (u64::from(MESSAGES) + copies + 1) + 2_400_000 + 5);
+        lone.must(ANN, Change::SetQuota { bytes });
+        let mut first = copy(inbox, set(EVERY), "Copies", false);
+        if is_removal {
+            lone.must(ANN, std::mem::replace(&mut first, delete_folder("Copies")));
+        }
+        let first = begin(&mut lone, first);
+        let mut second = lone.new_call(ANN, Operation::Change(batch));
+        second.id.origin = NodeId(8);
+        assert_eq!(lone.attempt(&second).unwrap(), None);
+        let step = lone.write(|pages| request::resume_for(pages, &second, Stride::USUAL));
+        assert_eq!([step.unwrap(), lone.resume(ANN)], [Progress::More; 2]);
+        let open = Query::Open {
+            name: "Other".into(),
+        };
+        assert_eq!(beside(&mut lone, Operation::Query(open)), None);
+        assert_eq!(
+            [6, 5].map(|it| deliver(&mut lone, "Other", it)),
+            [None, Some(5)]
+        );
+        lone.call(&first).unwrap();
+        // Whoever asks finishes it, as if its sender had died.
+        let other = lone.open(ANN, "Other").folder.id;
+        for (uid, message) in (2..).zip(messages) {
+            assert!(lone.content(ANN, other, uid, 0) == message.last_piece);
+        }
+        assert!(matches!(
+            lone.call(&second).unwrap().answer,
+            Answer::Appended { uid: Uid(2), .. }
+        ));
+        (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+    }
+}
+
+#[test]
+fn mail_that_just_fits_beside_a_copy_does_not_wait() {
+    for copied in [MESSAGES, MESSAGES - 100] {
+        let (mut lone, folder) = with_mail();
+        let bytes = Some(10 * u64::from(2 * MESSAGES + 1) + 4);
+        lone.must(ANN, Change::SetQuota { bytes });
+        begin(&mut lone, copy(folder, set(1..=copied), "Copies", false));
+        let (ann, mut messages) = (address(ANN), 0);
+        while messages <= u64::from(MESSAGES + 1) {
+            assert_eq!(lone.resume(ANN), Progress::More);
+            let mailbox = lone.read(|pages| account::mailbox::Mailbox::find(pages, &ann));
+            messages = mailbox.unwrap().unwrap().header.messages;
+        }
+        let room = 4 + 10 * (MESSAGES - copied) as usize;
+        assert_eq!(
+            [room + 1, room].map(|it| deliver(&mut lone, "Other", it)),
+            [None, Some(2)]
+        );
+    }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Archived {
     pages: Offline,
     /// The long change that was under way, and the database just before that began.
     pub(super) amid: Option<(LongChange, Box<Archived>)>,
+    /// The UIDs that it gives out, and those of a batch beside it.
+    pub(super) unfinished_uids: Vec<(FolderId, std::ops::Range<u32>)>,
 }
 
 impl Archived {
@@ -27,6 +29,7 @@ impl Archived {
             snapshot,
             pages,
             amid: None,
+            unfinished_uids: Vec::new(),
         }
     }
 
@@ -63,6 +66,8 @@ impl Archived {
         let Some(change) = self.read(|pages| pages.long_change(user)).await? else {
             return Ok(());
         };
+        let second = self.read(|pages| pages.second_change(user)).await?;
+        self.unfinished_uids = change.folders.iter().cloned().chain(second).collect();
         let (mut before_ms, mut during_ms, mut step_ms) = (0, at.0, FIRST_STEP_BACK_MS);
         while during_ms - before_ms > 1 {
             let tried_ms = during_ms - step_ms.min((during_ms - before_ms) / 2);

@@ -116,6 +116,10 @@ impl Reader<'_> {
                 change,
                 Reader::Then(before, address).list_all(shared).await?,
             );
+            for (folder, uids) in &then.unfinished_uids {
+                (inventory.messages)
+                    .retain(|_, it| it.folder != *folder || !uids.contains(&it.uid.0));
+            }
         }
         Ok(inventory)
     }
