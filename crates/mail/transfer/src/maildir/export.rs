@@ -15,6 +15,7 @@ use candor_mail::{INBOX, Namespace};
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
+use super::syncing::sync_tree;
 use super::uses::{self, SPECIAL_USES};
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
@@ -64,7 +65,7 @@ impl Draft {
     }
 
     fn rename(&self) -> io::Result<()> {
-        rustix::fs::syncfs(File::open(&self.path)?)?;
+        sync_tree(&self.path, &|it| File::open(it)?.sync_all())?;
         fs::rename(&self.path, &self.target)?;
         File::open(self.target.parent().unwrap_or(&self.target))?.sync_all()
     }

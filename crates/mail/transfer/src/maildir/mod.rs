@@ -6,6 +6,7 @@ mod format;
 mod index_log;
 mod source;
 mod survey;
+mod syncing;
 mod uidls;
 mod uses;
 
