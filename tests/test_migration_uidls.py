@@ -1,6 +1,7 @@
 """A POP3 client knows its mail again after a move either way, or the report says that it will not."""
 
 import contextlib
+import unittest
 
 import test_migration_reports
 from harness import mail
@@ -65,12 +66,31 @@ class Uidls(test_migration_reports.Moving):
             here.ok(command)
         self.assertEqual([int(it[:8], 16) for it in uidls(self.node.entry["pop3"])], [2, 3])
 
-    def test_nothing_is_withheld_if_equal_headers_leave_open_which_message_it_is(self):
+    def test_of_messages_with_equal_headers_only_those_that_the_source_offers_are_offered(self):
         dovecot = self.with_pop3("pop3_deleted_flag = Popped\npop3_uidl_format = UID%u-%v\n")
-        for flags in ("(Popped)", "(Work)"):
-            dovecot.imap(USER).ok(f"APPEND INBOX {flags}", f"Subject: same\r\n\r\n{flags}\r\n".encode())
-        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "renumbered"))
-        self.assertEqual(len(uidls(self.node.entry["pop3"])), 2)
+        for flags, body in (("Popped", "one"), ("Work", "two"), ("Popped", "twice"), ("", "twice")):
+            dovecot.imap(USER).ok(f"APPEND INBOX ({flags})", f"Subject: same\r\n\r\n{body}\r\n".encode())
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
+        self.assertEqual(uidls(self.node.entry["pop3"]), uidls(dovecot.pop3))
+        here = self.node.imap(USER)
+        for command in ("SELECT INBOX", r"STORE 1,3 +FLAGS (\Deleted)", "EXPUNGE"):
+            here.ok(command)
+        self.assertEqual([it[:4] for it in uidls(self.node.entry["pop3"])], ["UID2", "UID4"])
+
+    def assert_is_withheld_without_asking_pop3(self, keyword):
+        dovecot = self.with_pop3(f'pop3_deleted_flag = "{keyword}"\n')
+        for flags in (f"({keyword})", "(Work)"):
+            dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
+        self.assertEqual(self.migrate(dovecot), (0, "identical"))
+        [offered] = uidls(dovecot.pop3)
+        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+
+    def test_mail_with_the_usual_keyword_is_withheld_without_asking_pop3(self):
+        self.assert_is_withheld_without_asking_pop3("$POP3Deleted")
+
+    @unittest.expectedFailure
+    def test_mail_with_any_keyword_is_withheld_without_asking_pop3(self):
+        self.assert_is_withheld_without_asking_pop3("Popped")
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):

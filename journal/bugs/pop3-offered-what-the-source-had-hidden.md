@@ -6,10 +6,16 @@
 
 **Fix.** With `--uidls-from`, a pass marks the messages that the source's POP3 does not list, among the stored UIDLs. POP3 leaves them out while they have any keyword.
 The pass does that only if one keyword is on all of them and on no other, and only before the cut-over. So a purged source, or a message that went meanwhile, hides nothing.
-Nor does it if equal headers leave open which message is listed. An export keeps the marks in `candor-pop3-withheld`. A tester found both gaps in the first fix.
+An export keeps the marks in `candor-pop3-withheld`. 
 
 **Not chosen.** Storing the keyword itself. Several may fit, and a wrong one would hide new mail.
 
-**Cost.** A POP3 login reads the stored UIDLs at once if a message has a keyword. The marks need level 5. Without `--uidls-from` nothing shows that the source hides mail.
+**Cost.** A POP3 login reads the stored UIDLs at once if a message has a keyword. The marks need level 5.
 
-**Test.** `test_mail_that_the_sources_pop3_hides_is_not_offered_again`.
+**The second fix.** If POP3 lists only some of the messages with one header, the pass reads those whole, with TOP, and compares them. Before, the first took the name, and both were offered.
+Without `--uidls-from`, mail with `$POP3Deleted` is withheld, which is the keyword that Dovecot's manual suggests.
+
+**What no design can do.** Take two sources with the same files, in which one message has the keyword `Popped`. One has `pop3_deleted_flag = Popped` in its config, and the other has not.
+IMAP and the Maildir show the same bytes for both, and their POP3 servers differ. So a pass that may not ask POP3 is wrong for one of them. It offers the message, which loses nothing.
+
+**Tests.** `test_migration_uidls`. Its `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is expected to fail.

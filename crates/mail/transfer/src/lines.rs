@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::imap::{Server, Stream, disconnected, in_time};
 use crate::{Error, Result};
 
-const MAX_LINE_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_LINE_BYTES: u64 = 1 << 20;
 /// Ends an answer that goes on for ever.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
 

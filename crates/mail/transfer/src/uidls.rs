@@ -1,22 +1,27 @@
 //! Keeps the names that the source's POP3 server has given to messages, so that no client fetches one twice.
 //!
 //! POP3 tells no UIDs, and its order can be another. So a message whose name is not the usual one is found
-//! by its header, and among those with the same header by its place.
+//! by its header. If POP3 lists only some of those with one header, their bodies decide. Equal ones go by their place.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use candor_mail::{Answer, Change, INBOX, Query, Uid, UidValidity};
 use candor_protocol::MailService;
 use candor_protocol::pop3::uidls::{self, Kept, WITHHELD, WITHHELD_LEVEL};
 
 use crate::imap::{Credentials, Server, Stream};
-use crate::lines::{Lines, refused};
+use crate::lines::{Lines, MAX_LINE_BYTES, refused};
 use crate::pump::take_batch;
 use crate::source::{MAX_LISTED_MESSAGES, find};
 use crate::{Account, Error, Omission, Omitted, Result, Summary};
 
 /// Few enough to fit in the socket's buffer while the server is still sending.
 const COMMANDS_AT_ONCE: usize = 64;
+
+/// The `pop3_deleted_flag` that Dovecot's manual suggests.
+const USUAL_DELETED_KEYWORD: &str = "$POP3Deleted";
+/// For TOP, which unlike RETR marks nothing as seen.
+const ALL_LINES: u32 = i32::MAX as u32;
 
 /// It sends no RETR, DELE or QUIT, so it changes nothing there.
 pub struct Pop3Source {
@@ -25,7 +30,7 @@ pub struct Pop3Source {
 }
 
 /// Servers differ in line ends, and in what they make of NUL and 8-bit bytes.
-fn add_header_line(hasher: &mut blake3::Hasher, line: &[u8]) {
+fn add_line(hasher: &mut blake3::Hasher, line: &[u8]) {
     hasher.update(&Vec::from_iter(
         line.iter().copied().filter(u8::is_ascii_graphic),
     ));
@@ -136,6 +141,10 @@ impl Pop3Source {
     }
 
     pub async fn header_digests(&mut self, numbers: &[u32]) -> Result<Vec<blake3::Hash>> {
+        self.digests(numbers, 0).await
+    }
+
+    async fn digests(&mut self, numbers: &[u32], body_lines: u32) -> Result<Vec<blake3::Hash>> {
         let at_once = if self.offered.contains("PIPELINING") {
             COMMANDS_AT_ONCE
         } else {
@@ -143,19 +152,65 @@ impl Pop3Source {
         };
         let mut digests = Vec::new();
         for numbers in numbers.chunks(at_once) {
-            let commands = Vec::from_iter(numbers.iter().map(|it| format!("TOP {it} 0")));
+            let commands =
+                Vec::from_iter(numbers.iter().map(|it| format!("TOP {it} {body_lines}")));
             self.lines.send(&commands.join("\r\n")).await?;
             for _ in numbers {
                 self.expect_ok("TOP").await?;
                 let mut hasher = blake3::Hasher::new();
                 while let Some(line) = self.data_line().await? {
-                    add_header_line(&mut hasher, &line);
+                    add_line(&mut hasher, &line);
                 }
                 digests.push(hasher.finalize());
             }
         }
         Ok(digests)
     }
+}
+
+/// A message of INBOX whose header POP3 lists.
+struct Candidate {
+    uid: Uid,
+    /// Of all its text. `None` if it has a line that is too long to be read from POP3.
+    digest: Option<blake3::Hash>,
+    /// How many of its keywords could be a `pop3_deleted_flag`.
+    suspect_keywords: usize,
+}
+
+/// Pairs the messages with one header with their numbers in POP3. If that cannot be done, none is paired.
+async fn pair(
+    source: &mut Pop3Source,
+    numbers: Vec<u32>,
+    mut candidates: Vec<Candidate>,
+) -> Result<Vec<(u32, Uid)>> {
+    if candidates.len() <= numbers.len() {
+        return Ok((numbers.into_iter().zip(candidates.iter().map(|it| it.uid))).collect());
+    }
+    let digests = match candidates.iter().all(|it| it.digest.is_some()) {
+        true => source.digests(&numbers, ALL_LINES).await?,
+        false => Vec::new(),
+    };
+    // Of two that are equal to the last byte, a client cannot tell which it is offered.
+    candidates.sort_by_key(|it| it.suspect_keywords);
+    let mut pairs = Vec::new();
+    for (number, digest) in numbers.into_iter().zip(digests) {
+        let place = candidates.iter().position(|it| it.digest == Some(digest));
+        pairs.extend(place.map(|it| (number, candidates.remove(it).uid)));
+    }
+    Ok(pairs)
+}
+
+fn digest<'l>(lines: impl Iterator<Item = &'l [u8]>) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    lines.for_each(|it| add_line(&mut hasher, it));
+    hasher.finalize()
+}
+
+fn withheld_from_pop3(count: usize) -> Omission {
+    Omitted::Unwanted.of(format!(
+        "for POP3 alone, {count} messages that INBOX has and POP3 does not list at the source, \
+         as with pop3_deleted_flag"
+    ))
 }
 
 /// Whether some keyword is on all of the `unlisted` messages and on no other, as a `pop3_deleted_flag` is.
@@ -198,37 +253,43 @@ impl<S: MailService> Account<S> {
         let digests = source
             .header_digests(&Vec::from_iter(wanted.keys().copied()))
             .await?;
-        let (mut missing, mut by_header) = (wanted.len(), HashMap::<_, VecDeque<_>>::new());
-        for (digest, name) in digests.into_iter().zip(wanted.into_values()) {
-            by_header.entry(digest).or_default().push_back(name);
+        let mut by_header = HashMap::<_, (Vec<u32>, Vec<Candidate>)>::new();
+        for (digest, &number) in digests.into_iter().zip(wanted.keys()) {
+            by_header.entry(digest).or_default().0.push(number);
         }
         let mut unnamed = BTreeSet::from_iter(inventory.iter().map(|it| it.uid));
+        let listed = all.iter().filter(|it| !unnamed.contains(&it.uid));
+        let harmless = HashSet::<_>::from_iter(listed.flat_map(|it| &it.flags.keywords));
         let mut rest = &inventory[..];
-        let mut has_guessed = false;
         while !by_header.is_empty()
             && let batch @ [_, ..] = take_batch(&mut rest)
         {
             let mut mails = self.read_from(inbox.id, false, batch).await?;
             mails.sort_by_key(|it| it.summary.uid);
             for mail in mails {
-                let (mut hasher, lines) =
-                    (blake3::Hasher::new(), mail.content.split(|&it| it == b'\n'));
-                (lines.take_while(|it| !matches!(*it, b"" | b"\r")))
-                    .for_each(|it| add_header_line(&mut hasher, it));
-                let names = by_header.get_mut(&hasher.finalize());
-                // Then an earlier message with the same header may have taken its name.
-                has_guessed |= names.as_ref().is_some_and(|it| it.is_empty());
-                if let Some(name) = names.and_then(VecDeque::pop_front) {
-                    kept.insert(mail.summary.uid, name.into());
-                    unnamed.remove(&mail.summary.uid);
-                    missing -= 1;
+                let lines = || mail.content.split(|&it| it == b'\n');
+                let header = digest(lines().take_while(|it| !matches!(*it, b"" | b"\r")));
+                if let Some((_, candidates)) = by_header.get_mut(&header) {
+                    let is_readable = lines().all(|it| (it.len() as u64) < MAX_LINE_BYTES / 2);
+                    let keywords = mail.summary.flags.keywords.iter();
+                    candidates.push(Candidate {
+                        uid: mail.summary.uid,
+                        digest: is_readable.then(|| digest(lines())),
+                        suspect_keywords: keywords.filter(|it| !harmless.contains(it)).count(),
+                    });
                 }
             }
         }
+        for (numbers, candidates) in by_header.into_values() {
+            for (number, uid) in pair(source, numbers, candidates).await? {
+                kept.extend(wanted.remove(&number).map(|name| (uid, name.into())));
+                unnamed.remove(&uid);
+            }
+        }
+        let missing = wanted.len();
         // After the cut-over, POP3 may lack a message because the source is being purged.
         if !is_cut_over
             && missing == 0
-            && !has_guessed
             && is_told_by_a_keyword(&all, &unnamed)
             && matches!(
                 self.query(Query::Level).await?,
@@ -251,16 +312,44 @@ impl<S: MailService> Account<S> {
              POP3 clients will download them from here"
         );
         let withheld = kept.values().filter(|it| ***it == *WITHHELD).count();
-        let hidden = format!(
-            "for POP3 alone, {withheld} messages that INBOX has and POP3 does not list at the source, \
-             as with pop3_deleted_flag"
-        );
         let omissions = [
             (missing, Omitted::Content.of(what)),
             (unnamed, Omitted::Identity.of(unlisted)),
-            (withheld, Omitted::Unwanted.of(hidden)),
+            (withheld, withheld_from_pop3(withheld)),
         ];
         Ok((omissions.into_iter().filter(|it| it.0 > 0).map(|it| it.1)).collect())
+    }
+
+    /// After a pass that cannot ask the source's POP3. Only a keyword's name then tells what that hides.
+    pub async fn withhold_by_usual_keyword(&self) -> Result<Option<Omission>> {
+        let inbox = self.origins(&[INBOX.into()]).await?.pop();
+        let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?;
+        if inbox.transfer.is_none_or(|it| it.is_cut_over) {
+            return Ok(None);
+        }
+        let mut marked = self.inventory(inbox.folder.id).await?;
+        marked.retain(|it| {
+            (it.flags.keywords.iter()).any(|it| it.eq_ignore_ascii_case(USUAL_DELETED_KEYWORD))
+        });
+        if marked.is_empty() {
+            return Ok(None);
+        }
+        if !matches!(
+            self.query(Query::Level).await?,
+            Answer::Level(WITHHELD_LEVEL..)
+        ) {
+            return Ok(Some(Omitted::Identity.of(format!(
+                "that POP3 hides mail with {USUAL_DELETED_KEYWORD}. Run this again after `candor upgrade finish`"
+            ))));
+        }
+        let validity = inbox.folder.uid_validity;
+        let before = self.kept_uidls(validity).await?;
+        let mut kept = before.clone();
+        kept.extend(marked.iter().map(|it| (it.uid, WITHHELD.into())));
+        if kept != before {
+            self.store_uidls(validity, &kept).await?;
+        }
+        Ok(Some(withheld_from_pop3(marked.len())))
     }
 
     pub(crate) async fn store_uidls(&self, validity: UidValidity, kept: &Kept) -> Result<()> {

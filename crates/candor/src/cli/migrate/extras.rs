@@ -104,7 +104,13 @@ impl Extras {
         is_dry_run: bool,
     ) -> Result<Vec<Omission>> {
         let Some(server) = &self.pop3 else {
-            return Ok(Vec::new());
+            return match is_dry_run {
+                true => Ok(Vec::new()),
+                false => account
+                    .withhold_by_usual_keyword()
+                    .await
+                    .map(Vec::from_iter),
+            };
         };
         let keep = async {
             let mut source = Pop3Source::connect(server, credentials).await?;
