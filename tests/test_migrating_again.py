@@ -29,3 +29,47 @@ class TwoSources(AccountSteps, ClusterCase):
         self.assertIn("renumbered, so apps", report)
         self.order("migrate", ANN, "--from", other, "--final")
         self.assertEqual(self.validity(ANN), fresh)
+
+    def source(self, name: str, sizes: dict[int, int], uid_next: int, folder: str = "") -> str:
+        """A Maildir whose folder has a message of that size under each UID."""
+        root = self.folder / name
+        for part in {"", folder}:
+            (root / part / "cur").mkdir(parents=True)
+            (root / part / "dovecot-uidlist").write_text(f"3 V{VALIDITY} N1\n")
+        for uid, size in sizes.items():
+            file = root / folder / f"cur/{uid}.source:2,"
+            file.write_bytes(b"Subject: " + b"x" * size + b"\r\n\r\n")
+            os.utime(file, (VALIDITY, VALIDITY))
+        lines = "".join(f"{uid} :{uid}.source\n" for uid in sizes)
+        (root / folder / "dovecot-uidlist").write_text(f"3 V{VALIDITY} N{uid_next}\n{lines}")
+        return f"maildir:{root}"
+
+    def test_a_folder_that_was_empty_at_the_first_pass_is_told_apart_too(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        self.migrate_afresh(self.source("empty", {}, 1))
+        self.order("migrate", ANN, "--from", self.source("filled", {1: 10}, 2))
+        self.assertEqual(self.validity(ANN), VALIDITY)
+        self.migrate_afresh(self.source("other", {1: 20}, 2))
+        self.assertGreater(self.validity(ANN), VALIDITY)
+
+    def test_a_source_that_lacks_the_sampled_mail_keeps_its_value_only_on_the_operators_word(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        self.migrate_afresh(self.source("first", {1: 10, 2: 11, 3: 12}, 4))
+        other = self.source("other", {2: 20}, 4)
+        self.migrate_afresh(other)
+        self.assertGreater(self.validity(ANN), VALIDITY)
+        self.order("user delete", ANN)
+        self.add_account(ANN)
+        self.order("migrate", ANN, "--from", other, "--never-served")
+        self.assertEqual(self.validity(ANN), VALIDITY)
+
+    def test_a_deleted_folder_that_shared_its_value_is_filled_under_it_only_by_the_same_source(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        kept = []
+        for name, size in (("first", 10), ("same", 10), ("other", 20)):
+            self.order("migrate", ANN, "--from", self.source(name, {1: size}, 2, ".Work"))
+            session = self.cluster.living().imap(ANN)
+            kept.append(session.status("Work", "UIDVALIDITY")["UIDVALIDITY"] == VALIDITY)
+            session.ok("DELETE Work")
+            session.close()
+        self.assertEqual(kept, [True, True, False])

@@ -13,7 +13,11 @@ A later folder with that value gets a fresh one before any session sees it, if i
 
 **Cost.** About 30 bytes a folder, and one more query for each folder that is filled afresh.
 
-**What is left.** A sample can miss: if the second source has neither UID and nothing below, beyond 48 folders of an account, and for folders other than INBOX that share a value.
-Nor is it compared when a user deletes a migrated folder, and another source then fills that name in the same account.
+**The second fix.** A sample could miss, and a miss passed for the same source: if that had neither UID, if the folder was empty at the first pass, beyond 48 folders,
+for folders that share a value, and for a folder that its user had deleted. Now every pass brings the sample up to the highest UID, and a sample has a hash of the folder's name.
+A value is kept only with a reason: the message under the highest UID is the same, or no unknown mail lies or can come below it. All else gets a fresh value, unless `--never-served` is given.
 
-**Test.** `test_an_account_that_is_added_again_keeps_the_uidvalidity_only_of_the_same_source`.
+That costs a rehearsed migration the option, if a folder's newest message has gone at the source since, or the account has over 48 folders with mail.
+Two sources still pass for one if that message has the same UID, size and second of arrival in both.
+
+**Tests.** `test_migrating_again`.

@@ -191,6 +191,8 @@ record! {
         /// The only restore whose messages are taken.
         5 => restorer: Option<TransferId>,
         6 => vacated: Vacated,
+        /// Level 5. The transfer that need not prove its source to be an earlier one.
+        7 => trusted_transfer: Option<TransferId>,
     }
 
     /// UIDVALIDITYs that no transfer may bring back.
@@ -202,15 +204,19 @@ record! {
         3 => is_doubtful: bool,
         /// Level 5. These are spent only for another source. Oldest first.
         4 => samples: Vec<SourceSample>,
+        /// Level 5. There was no room for some.
+        5 => lacks_samples: bool,
     }
 
-    /// What a source's UIDVALIDITY stood for, when a transfer first filled a folder with it.
+    /// What a source's UIDVALIDITY stood for, in a folder that transfers have filled.
     #[derive(Clone, Copy, PartialEq)]
     struct SourceSample {
         1 => validity: UidValidity,
         /// The UIDs of the first and the last message, each with a hash of its date and size.
         2 => first: (Uid, u32),
         3 => last: (Uid, u32),
+        /// A hash of the folder's name.
+        4 => name: u32,
     }
 
     /// The names that folders have given up.

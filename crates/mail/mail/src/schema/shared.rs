@@ -143,7 +143,10 @@ impl Former {
             }
             match self.spent.samples.is_empty() {
                 true => _ = self.earlier_lines.remove(0),
-                false => _ = self.spent.samples.remove(0),
+                false => {
+                    self.spent.samples.remove(0);
+                    self.spent.lacks_samples = true;
+                }
             }
         }
     }

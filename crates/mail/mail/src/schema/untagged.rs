@@ -75,6 +75,7 @@ impl Reader<'_> {
             is_all: self.take()?,
             is_doubtful: self.take()?,
             samples: Vec::new(),
+            lacks_samples: false,
         })
     }
 
@@ -261,6 +262,7 @@ layouts! {
     Scripts = |from| Self { names: from.take()?, active: from.take()? };
     Note = |from| Self { until_unix_seconds: from.take()?, cause: from.take()?, is_repeated: false };
     Past = |from| Self {
+        trusted_transfer: None,
         is_cut_over: from.take()?,
         spent: from.spent()?,
         timeline: from.take::<Option<_>>()?.map(Epoch),

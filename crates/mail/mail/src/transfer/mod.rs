@@ -178,6 +178,14 @@ impl Transfer<'_, '_> {
                 it.spent.insert(crate::folder::validity::original(&before));
             }
         })?;
+        if uid_next == Uid(1) {
+            // A pass has compared a folder with the source before it discards it.
+            let was_compared =
+                is_same && before.origin.is_some_and(|it| it.phase == Phase::Discarded);
+            if is_vouched_for || was_compared {
+                self.trust(pages, is_vouched_for, (shown, &name))?;
+            }
+        }
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
             self.mailbox.skip_folder_ids(pages)?;
@@ -293,9 +301,7 @@ impl Transfer<'_, '_> {
             modseq: folder.highest_modseq,
             ..origin
         });
-        if origin.uid_next == Uid(1) {
-            self.compare_with_earlier_sources(pages, &mut folder, origin)?;
-        }
+        self.compare_with_earlier_sources(pages, &mut folder, origin)?;
         self.save(pages, &before, &folder)
     }
 

@@ -49,8 +49,7 @@ impl Spent {
             let spent = Past::read(pages, tree)?.spent_in(listing.arrival.timeline(timeline));
             self.is_all |= spent.is_all;
             self.is_doubtful |= spent.is_doubtful;
-            self.samples.retain(|it| !spent.samples.contains(it));
-            self.samples.extend(spent.samples);
+            self.take_samples_of(&spent);
             for stored in spent.listed {
                 self.insert(stored);
                 self.insert(listing.validity(stored, timeline));

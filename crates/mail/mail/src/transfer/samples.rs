@@ -2,6 +2,13 @@
 //!
 //! An account that is deleted, added and migrated again keeps its source's values, so that a migration can
 //! be rehearsed. But many servers give every INBOX the same one, and the second source may be another.
+//!
+//! | beside the highest UID that an earlier source had, the folder | its UIDVALIDITY |
+//! |---|---|
+//! | has other mail under that UID or the lowest, or any below the lowest | is spent |
+//! | has the same message under that UID, so the sources had not parted by then | is kept |
+//! | has no unknown mail up to that UID, and can get none | is kept |
+//! | is in any other state, or there was no room for the sample | is kept only if the operator vouches for it |
 
 use candor_store::{ReadPages, WritePages};
 use twox_hash::XxHash3_64;
@@ -11,63 +18,167 @@ use crate::account::former;
 use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
-use crate::schema::{FolderState, Origin, Past, SourceSample, level};
+use crate::schema::{FolderState, Origin, Past, SourceSample, Spent, level};
 use crate::{Uid, UidValidity};
 
 const SAMPLES_LEVEL: u64 = 5;
 /// For one account, beside that of INBOX. It keeps the record small.
 const MAX_SAMPLES: usize = 48;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Agrees,
+    Unknown,
+    Differs,
+}
+
+impl Spent {
+    /// A later sample has been compared with the earlier ones of its folder, so it stands for those that it outreaches.
+    pub(super) fn take_samples_of(&mut self, later: &Self) {
+        self.lacks_samples |= later.lacks_samples;
+        for new in &later.samples {
+            self.samples.retain(|it| !new.outreaches(it));
+            self.samples.push(*new);
+        }
+    }
+}
+
+impl SourceSample {
+    fn outreaches(&self, other: &Self) -> bool {
+        (self.validity, self.name) == (other.validity, other.name) && self.last.0 >= other.last.0
+    }
+}
+
+fn hash_of_name(name: &str) -> u32 {
+    XxHash3_64::oneshot(name.as_bytes()) as u32
+}
+
 impl Transfer<'_, '_> {
-    /// For a folder that has been filled afresh, and that no session has seen yet. It gets a fresh
-    /// UIDVALIDITY if an earlier account of the address had other mail under its own.
+    /// Without the operator's word, only this account's own sample of that folder is set aside.
+    pub(super) fn trust(
+        &self,
+        pages: &mut dyn WritePages,
+        is_vouched_for: bool,
+        (validity, name): (UidValidity, &str),
+    ) -> Result<()> {
+        if !level::allows(pages, SAMPLES_LEVEL)? {
+            return Ok(());
+        }
+        Past::edit(pages, self.mailbox.tree()?, |past| match is_vouched_for {
+            true => past.trusted_transfer = Some(self.id),
+            false => (past.spent.samples)
+                .retain(|it| (it.validity, it.name) != (validity, hash_of_name(name))),
+        })
+    }
+
+    /// At the end of each pass. A folder that has been filled afresh, and that no session has seen yet,
+    /// gets a fresh UIDVALIDITY if the address may have shown other mail under its own.
     pub(super) fn compare_with_earlier_sources(
         &mut self,
         pages: &mut dyn WritePages,
         folder: &mut FolderState,
         origin: Origin,
     ) -> Result<()> {
-        let is_inbox = folder.id == self.mailbox.inbox;
-        // A sample does not say which of the folders that share a value it is from.
-        if (origin.is_validity_shared && !is_inbox)
-            || origin.renumbered_from().is_some()
-            || !level::allows(pages, SAMPLES_LEVEL)?
-        {
+        if origin.renumbered_from().is_some() || !level::allows(pages, SAMPLES_LEVEL)? {
             return Ok(());
         }
-        let uids = self
-            .mailbox
-            .marked(pages, folder, Mark::Present, marks::ALL)?;
+        let (tree, validity) = (self.mailbox.tree()?, origin.source_validity());
+        let name = hash_of_name(&self.mailbox.name_of(pages, folder.id)?);
+        let verdict = match origin.uid_next {
+            Uid(1) => self.judge(pages, folder, origin, name)?,
+            _ => Verdict::Agrees,
+        };
+        if verdict == Verdict::Agrees {
+            return self.leave_sample(pages, folder, validity, name);
+        }
+        self.mailbox.skip_folder_ids(pages)?;
+        let last = &mut self.mailbox.header.last_folder;
+        *last = id_after(*last)?;
+        folder.renumber(UidValidity(last.0));
+        match verdict {
+            Verdict::Differs => Past::edit(pages, tree, |past| past.spent.insert(validity)),
+            _ => Ok(()),
+        }
+    }
+
+    fn judge(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        origin: Origin,
+        name: u32,
+    ) -> Result<Verdict> {
+        let past = Past::read(pages, self.mailbox.tree()?)?;
+        let mut earlier = former::spent(pages, self.address)?;
+        let may_lack_one = earlier.lacks_samples || (past.has_parted && past.spent.lacks_samples);
+        let is_namesake = |it: &SourceSample| it.name == name;
+        let mut own = past.spent;
+        own.samples.retain(is_namesake);
+        earlier.take_samples_of(&own);
+        let mut samples = earlier.samples;
+        samples.retain(|it| it.validity == origin.source_validity());
+        // Otherwise the folder may have been renamed.
+        if origin.is_validity_shared || samples.iter().any(is_namesake) {
+            samples.retain(is_namesake);
+        }
+        let mut verdict = match samples.is_empty() && may_lack_one {
+            true => Verdict::Unknown,
+            false => Verdict::Agrees,
+        };
+        for sample in &samples {
+            verdict = verdict.max(self.compare(pages, folder, sample)?);
+        }
+        Ok(match verdict {
+            Verdict::Unknown if past.trusted_transfer == Some(self.id) => Verdict::Agrees,
+            verdict => verdict,
+        })
+    }
+
+    fn compare(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        &SourceSample { first, last, .. }: &SourceSample,
+    ) -> Result<Verdict> {
+        let uids = (self.mailbox).marked(pages, folder, Mark::Present, marks::ALL)?;
+        let has_first = self.digest(pages, folder, first.0)?.map(|it| it == first.1);
+        let has_last = self.digest(pages, folder, last.0)?.map(|it| it == last.1);
+        let lowest_other = uids.iter().map(Uid).find(|&it| it != first.0);
+        Ok(match (has_first, has_last) {
+            (Some(false), _) | (_, Some(false)) => Verdict::Differs,
+            // A folder loses messages, but gains none below its first.
+            _ if lowest_other.is_some_and(|it| it < first.0) => Verdict::Differs,
+            (_, Some(true)) => Verdict::Agrees,
+            _ if lowest_other.unwrap_or(folder.uid_next) > last.0 => Verdict::Agrees,
+            _ => Verdict::Unknown,
+        })
+    }
+
+    fn leave_sample(
+        &self,
+        pages: &mut dyn WritePages,
+        folder: &FolderState,
+        validity: UidValidity,
+        name: u32,
+    ) -> Result<()> {
+        let uids = (self.mailbox).marked(pages, folder, Mark::Present, marks::ALL)?;
         let Some((first, last)) = uids.min().map(Uid).zip(uids.max().map(Uid)) else {
             return Ok(());
         };
-        let own = SourceSample {
-            validity: origin.source_validity(),
+        let new = SourceSample {
+            validity,
             first: (first, self.digest(pages, folder, first)?.unwrap_or(0)),
             last: (last, self.digest(pages, folder, last)?.unwrap_or(0)),
+            name,
         };
-        let mut is_other = false;
-        let earlier = former::spent(pages, self.address)?.samples;
-        for sample in earlier.iter().filter(|it| it.validity == own.validity) {
-            // A folder loses messages, but gains none below its first.
-            is_other |= first < sample.first.0;
-            for (uid, digest) in [sample.first, sample.last] {
-                is_other |= self
-                    .digest(pages, folder, uid)?
-                    .is_some_and(|it| it != digest);
-            }
-        }
-        if is_other {
-            self.mailbox.skip_folder_ids(pages)?;
-            let last = &mut self.mailbox.header.last_folder;
-            *last = id_after(*last)?;
-            folder.renumber(UidValidity(last.0));
-        }
-        Past::edit(pages, self.mailbox.tree()?, |past| {
-            if is_other {
-                past.spent.insert(own.validity);
-            } else if past.spent.samples.len() < MAX_SAMPLES + usize::from(is_inbox) {
-                past.spent.samples.push(own);
+        let room = MAX_SAMPLES + usize::from(folder.id == self.mailbox.inbox);
+        Past::edit(pages, self.mailbox.tree()?, |Past { spent, .. }| {
+            let count = spent.samples.len();
+            match (spent.samples.iter_mut()).find(|it| (it.validity, it.name) == (validity, name)) {
+                Some(old) if new.outreaches(old) => *old = new,
+                Some(_) => {}
+                None if count < room => spent.samples.push(new),
+                None => spent.lacks_samples = true,
             }
         })
     }
