@@ -46,10 +46,10 @@ class TwoSources(AccountSteps, ClusterCase):
 
     def test_a_folder_that_was_empty_at_the_first_pass_is_told_apart_too(self) -> None:
         self.start(databases=1, users=1).wait_healthy()
-        self.migrate_afresh(self.source("empty", {}, 1))
-        self.order("migrate", ANN, "--from", self.source("filled", {1: 10}, 2))
+        self.migrate_afresh(self.source("empty", {}, 5))
+        self.order("migrate", ANN, "--from", self.source("filled", {5: 10}, 6))
         self.assertEqual(self.validity(ANN), VALIDITY)
-        self.migrate_afresh(self.source("other", {1: 20}, 2))
+        self.migrate_afresh(self.source("other", {5: 20}, 6))
         self.assertGreater(self.validity(ANN), VALIDITY)
 
     def test_a_source_that_lacks_the_sampled_mail_keeps_its_value_only_on_the_operators_word(self) -> None:

@@ -1,6 +1,7 @@
 """An outbox may have the only copy of a message, so whatever takes mail out of a cluster must take that too."""
 
 import contextlib
+import tempfile
 from pathlib import Path
 
 from harness import mail
@@ -95,16 +96,41 @@ class Exports(ClusterCase):
 
 
 class Restores(ArchiveCase):
-    def test_a_restored_cluster_marks_what_the_first_may_have_sent(self):
+    def restore_to_before(self, mood, has_ended):
+        """The relay takes or refuses the redirects after the restore's time."""
         self.start(databases=1, users=1)
         queue_both(self)
         then = moment()
-        self.relay.mood = "250"
-        wait_until(lambda: len(self.relay.taken) == 3, "the redirects")
+        self.relay.mood = mood
+        wait_until(has_ended, "the redirects to leave the outbox", pause=0.5)
         self.flush()
-        give_relay(self.restore("restored", "--at", then), self.relay)
-        wait_until(lambda: len(self.relay.taken) >= 6, "the repeats")
-        self.assertEqual({text.startswith(REPEAT) for *_, text in self.relay.taken[3:]}, {True})
+        return self.restore("restored", "--at", then)
+
+    def queued_in(self, cluster):
+        with tempfile.TemporaryDirectory(dir=self.folder) as folder:
+            exported = cluster.command("user export", USER, Path(folder, "maildir"))
+        self.assertIn("the Sieve script", exported.stdout, exported)
+        return exported.stdout.count("the redirect to")
+
+    def test_a_restored_cluster_does_not_send_what_the_first_has_sent(self):
+        restored = self.restore_to_before("250", lambda: len(self.relay.taken) == 3 and not self.queued_in(self.cluster))
+        self.assertEqual((self.queued_in(restored), inbox(restored)), (0, [mail.digest(COPIED)]))
+        with contextlib.closing(restored.living().imap(USER)) as session:
+            session.ok("APPEND INBOX", FORWARDED)
+            self.assertIn(FORWARDED, session.bodies().values())
+        restored.command("verify").check_returncode()
+
+    def test_a_restored_cluster_sends_and_marks_what_the_first_is_not_known_to_have_sent(self):
+        def count():
+            with contextlib.closing(self.cluster.living().imap(USER)) as session:
+                return session.status("INBOX")["MESSAGES"]
+
+        # INBOX gets both messages and three notices, and the restore undoes that.
+        restored = self.restore_to_before("550", lambda: count() == 5)
+        self.relay.mood = "250"
+        give_relay(restored, self.relay)
+        wait_until(lambda: len(self.relay.taken) >= 3, "the redirects")
+        self.assertEqual({text.startswith(REPEAT) for *_, text in self.relay.taken}, {True})
 
     def test_an_account_that_was_deleted_gets_back_what_only_its_outbox_had(self):
         self.start(databases=1, users=1)

@@ -4,6 +4,7 @@ import shutil
 
 from harness.archive import ArchiveCase, moment
 from harness.cluster import Cluster, address
+from harness.system import wait_until
 
 
 class Whose(ArchiveCase):
@@ -44,6 +45,51 @@ class Whose(ArchiveCase):
         told = self.try_restore("told", "--archive-key", self.key, "--history", serving)
         self.assertEqual(told.returncode, 0, told.stderr)
         self.assertIn(f"passed over: the history {retired}", told.stdout)
+
+    def assert_not_discarded(self, cluster: Cluster, name: str, why: str) -> None:
+        result = cluster.command("archive discard", name, "--accept-data-loss", seconds=120)
+        self.assertEqual((result.returncode, why in result.stderr), (1, True), result)
+
+    def test_a_retired_history_is_shown_and_goes_only_once_that_is_safe_and_ordered(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        self.deliver(self.users())
+        self.flush()
+        self.assertIn("no remnants", self.run_on(self.cluster, "archive remnants"))
+        [retired], saved = [it.name for it in self.archive.objects("/histories/")], self.all_mail()
+        successor = self.restore("successor", archive=self.archive.url, archive_key=self.key)
+        self.flush(successor)
+        [serving] = {it.name for it in self.archive.objects("/histories/")} - {retired}
+        self.assertRegex(self.run_on(successor, "archive remnants"), f"^{retired}, last written at .*$")
+        wait_until(lambda: "remnants (1)" in self.run_on(successor, "status"), "the status to show it")
+
+        self.assertIn("--accept-data-loss", successor.command("archive discard", retired).stderr)
+        self.assert_not_discarded(successor, retired, "confirm-accounts")
+        self.run_on(successor, "database confirm-accounts", "--all")
+        for name in (serving, "", f"{retired}/db0"):
+            self.assert_not_discarded(successor, name, "no remnant of that name")
+        self.assert_not_discarded(successor, retired, "a running cluster")
+        self.cluster.stop()
+        self.run_on(successor, "hold place", address(0))
+        self.assert_not_discarded(successor, retired, "legal hold")
+        self.run_on(successor, "hold release", address(0))
+        self.assertEqual(self.try_restore("kept", "--archive-key", self.key, "--history", retired).returncode, 0)
+
+        self.assertIn("no remnants", self.run_on(successor, "archive discard", retired, "--accept-data-loss"))
+        self.assertEqual(self.archive.objects(retired), [])
+        self.assertEqual(self.all_mail(self.restore("restored")), saved)
+
+    def test_what_resume_has_set_aside_is_shown_and_can_be_discarded(self) -> None:
+        clone = self.swap_for_a_clone(users=1)
+        self.flush(clone)
+        clone.stop()
+        self.cluster.start()
+        self.deliver(self.users())
+        self.run_on(self.cluster, "archive resume")
+        name = self.run_on(self.cluster, "archive remnants").strip()
+        self.assertTrue(self.archive.objects(f"/{name}/"))
+        self.run_on(self.cluster, "archive discard", name, "--accept-data-loss")
+        self.assertEqual(self.archive.objects("/set-aside/"), [])
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 
     def test_resume_sets_aside_a_database_that_a_clone_has_added(self) -> None:
         clone = self.swap_for_a_clone(users=8)

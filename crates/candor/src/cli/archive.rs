@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use candor_admin_api::archive::{BeginArchive, TakenOver};
+use candor_admin_api::remnants::{Discard, Remnants};
 use candor_admin_api::status::ClusterStatus;
 use candor_archive::{Audit, Bucket, History, UnixMs, Verification};
 use candor_cluster::StorageSecret;
@@ -39,6 +40,18 @@ pub enum Command {
     /// Go on with an archive that ends too early, or in which a copy of this cluster has written.
     /// Never run this in a copy of a cluster
     Resume,
+    /// List the other histories and the set-aside objects. Deleted mail stays in those
+    Remnants,
+    /// Destroy one of the remnants
+    Discard {
+        /// As `candor archive remnants` prints it
+        name: String,
+        /// It may have the last copy of some mail
+        // Ends deleted mail that no pruning reaches. Off, since a restore may have left mail only there.
+        // Give it once nobody wants that. Nothing was measured: journal/bugs/deleted-mail-stayed-in-the-archive.md.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Read the whole archive back, name what is damaged, and replace that from the copies
     #[command(after_help = EXIT_CODES)]
     Verify {
@@ -120,6 +133,26 @@ impl Command {
                     count(done.objects_set_aside, "object")
                 ));
             }
+            Self::Remnants => {
+                show_remnants(&target.client()?.read(&["archive", "remnants"], &()).await?);
+            }
+            Self::Discard {
+                name,
+                accept_data_loss,
+            } => {
+                let (client, order) = (
+                    target.client()?,
+                    Discard {
+                        name,
+                        accept_data_loss,
+                    },
+                );
+                let left = client
+                    .run_chore_with(&["archive", "discard"], &order)
+                    .await?;
+                say(format_args!("destroyed {}", order.name));
+                show_remnants(&left);
+            }
             Self::Flush => {
                 let _: serde_json::Value =
                     target.client()?.run_chore(&["archive", "flush"]).await?;
@@ -148,6 +181,16 @@ impl Command {
         }
         anyhow::ensure!(damaged == 0, ArchiveDamaged(damaged));
         Ok(())
+    }
+}
+
+fn show_remnants(Remnants { remnants }: &Remnants) {
+    if remnants.is_empty() {
+        say("the archive has no remnants");
+    }
+    for it in remnants {
+        let time = (it.last_written).map_or(String::new(), |it| format!(", last written at {it}"));
+        say(format_args!("{}{time}", it.name));
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use candor_admin_api::later_orders::find_undone;
+use candor_admin_api::later_orders::{find_undone, settle_work_under_way};
 use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_cluster::{Safeguard, Safeguards};
@@ -12,7 +12,7 @@ use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
 use candor_host::{
-    NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, await_next_lift_step,
+    NewCopies, NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, await_next_lift_step,
 };
 use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
@@ -59,6 +59,11 @@ pub struct Options {
     // journal/bugs/one-bad-byte-forbade-any-restore.md.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Accept all of a long change, such as a large EXPUNGE, that had only begun at that time
+    // Makes every time restorable. Off, since that change may be what the restore is meant to undo.
+    // Give it if it is not. Nothing was measured: journal/bugs/restore-went-on-with-later-work.md.
+    #[arg(long, requires = "at")]
+    finish_long_changes: bool,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
@@ -171,6 +176,18 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         tell(database, &restored);
         let its_level = super::restored_level::find(disks[0], config)?;
         level = level.max(its_level);
+        let settling = settle_work_under_way(NewCopies {
+            history,
+            at,
+            disks: &disks,
+            config,
+            has_lost_pages: !restored.lost_pages.is_empty(),
+            finishes_long_changes: options.finish_long_changes,
+        });
+        match settling.await {
+            Ok(lines) => lines.iter().for_each(|it| say(format_args!("  {it}"))),
+            Err(error) => bail!("{error}. Nothing was restored"),
+        }
         let ends_early =
             options.at.is_some() || restored.cut_short_by.is_some() || !growth.empty.is_empty();
         let found = find_undone(RestoredCopy {

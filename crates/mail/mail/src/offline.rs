@@ -2,6 +2,8 @@
 //!
 //! If the pages hold half of a long change, that is finished in memory first, as an active would finish it.
 
+mod redirects;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -41,6 +43,8 @@ pub enum Unanswered {
 #[derive(PartialEq)]
 pub struct LongChange {
     id: ReceiptId,
+    /// Zero below level 4.
+    pub began_unix_seconds: u64,
     /// The folders that it holds, each with the UIDs that it gives out. Empty if it holds the whole mailbox.
     pub folders: Vec<(FolderId, Range<u32>)>,
 }
@@ -174,7 +178,12 @@ fn find_long_change(pages: &mut Attempt, account: &Address) -> Result<Option<Lon
         )
     });
     let folders = folders.collect();
-    Ok(Some(LongChange { id, folders }))
+    let advance: crate::schema::Advance = records::require(pages, mailbox.tree()?, keys::ADVANCE)?;
+    Ok(Some(LongChange {
+        id,
+        began_unix_seconds: advance.saved_unix_seconds,
+        folders,
+    }))
 }
 
 impl<'a> Attempt<'a> {

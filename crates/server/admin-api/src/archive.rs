@@ -34,6 +34,9 @@ pub struct ArchiveStatus {
     pub url: String,
     /// One whose uploader does not answer is left out.
     pub databases: Vec<Archived>,
+    /// How many other histories and folders in `set-aside/` it has. Nothing prunes those.
+    #[serde(default)]
+    pub remnants: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,7 +72,11 @@ pub(super) async fn status_within(host: &Host, limit: Duration) -> Option<Archiv
         }
     }
     let databases = databases.into_values().collect();
-    Some(ArchiveStatus { url, databases })
+    Some(ArchiveStatus {
+        url,
+        databases,
+        remnants: host.archive()?.0.known_remnants(),
+    })
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,6 +124,9 @@ pub(super) async fn resume(State(admin): Shared) -> Result<Json<TakenOver>, ApiE
     // One database that is offline must not keep the others from going on.
     let counts: Vec<_> = counts.buffer_unordered(DATABASES_AT_ONCE).collect().await;
     done.objects_set_aside = counts.into_iter().sum::<Result<_, _>>()?;
+    if let Some((history, _)) = host.archive() {
+        _ = history.count_remnants().await;
+    }
     Ok(Json(done))
 }
 
@@ -135,7 +145,7 @@ async fn take_over(host: &Host, takeover: Takeover) -> Result<TakenOver, ApiErro
 }
 
 /// Whether the same request may succeed a little later.
-fn may_pass(error: &ArchiveError) -> bool {
+pub(super) fn may_pass(error: &ArchiveError) -> bool {
     match error {
         ArchiveError::NotOurs { reason, .. } => *reason == Mismatch::NotShared,
         ArchiveError::Unavailable { .. } | ArchiveError::Damaged(_) => true,

@@ -3,6 +3,7 @@
 mod comparing;
 mod other_logs;
 mod restored_pages;
+mod under_way;
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
@@ -17,6 +18,7 @@ use candor_store::Epoch;
 use crate::user_restore::archived::Archived;
 pub use comparing::find_undone;
 pub use restored_pages::RestoredPages;
+pub use under_way::settle_work_under_way;
 
 /// What the orders have made of an account.
 pub struct AccountState {

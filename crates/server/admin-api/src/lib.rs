@@ -34,6 +34,7 @@ mod operation_metrics;
 pub mod overseer;
 pub mod overview;
 pub mod quarantine;
+pub mod remnants;
 pub mod removal;
 mod repair;
 mod routes;

@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
+    /// How many remnants the archive had when this process last looked.
+    pub remnants: Mutex<usize>,
     pub ownership: watch::Sender<Ownership>,
     /// The fingerprints that pass for the cluster's while its `peer_secret` is being changed.
     pub other_secrets: OnceLock<Vec<[u8; 16]>>,
@@ -73,6 +75,7 @@ impl History {
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
+            remnants: Mutex::default(),
             ownership: watch::Sender::default(),
             other_secrets: OnceLock::new(),
             node: OnceLock::new(),
@@ -147,7 +150,7 @@ impl History {
     }
 
     /// The same history, for a reader that must not take an outage for missing objects.
-    pub(crate) fn anchored(&self) -> Self {
+    pub fn anchored(&self) -> Self {
         let anchors = description_objects(&self.description().name());
         Self::new(
             self.bucket().anchored_by(&anchors),
@@ -353,7 +356,7 @@ fn is_id(name: &str) -> bool {
 }
 
 /// All else hangs on the description, so there are two.
-fn description_objects(history: &str) -> [String; 2] {
+pub(crate) fn description_objects(history: &str) -> [String; 2] {
     [
         format!("{HISTORIES}/{history}"),
         format!("{history}/description"),

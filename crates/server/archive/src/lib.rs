@@ -17,6 +17,7 @@ mod format;
 mod history;
 mod label;
 mod read;
+mod remnants;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ pub use format::{Description, Key, UnixMs};
 pub use history::History;
 pub use label::{Label, Ownership, Takeover};
 pub use read::{Audit, Lineage, OwnLog, RestoreBounds, Restored, Shared, Snapshot};
+pub use remnants::Remnant;
 pub use rules::{Timings, uploader};
 pub use unlabelled::Beginning;
 pub use upload::{Archiver, ForeignLog, LiveCopy, Settings, Status, Verification};

@@ -270,6 +270,10 @@ fn restore_source(
         at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
         bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
+        finishes_long_changes: plan.finish_long_changes,
+        settle_work_under_way: |it| {
+            Box::pin(candor_admin_api::later_orders::settle_work_under_way(it))
+        },
         has_every_order: plan.has_every_order,
         find_undone: |copy| Box::pin(candor_admin_api::later_orders::find_undone(copy)),
         left_empty: plan.left_empty,

@@ -43,6 +43,13 @@ impl VerifiedPage {
         )
     }
 
+    /// Other content under the same version. Only for a copy that has never run, whose map has no fingerprints.
+    pub fn amended(&self, identity: Identity, page: PageId, payload: &crate::Payload) -> Self {
+        let mut image = self.to_buffer();
+        *page::payload_mut(&mut image) = *payload;
+        Self::seal(image, Stamp::new(identity, page, self.version()))
+    }
+
     /// The same content and version, as a page of another database.
     pub fn reissue(&self, identity: Identity, page: PageId) -> Self {
         let version = self.version();

@@ -19,6 +19,15 @@ impl<'a> RestoredPages<'a> {
         }
     }
 
+    /// The new images of the pages that jobs have changed. `None` if the copy has no old image of one.
+    pub(super) fn amended(&self) -> Option<Vec<(PageId, VerifiedPage)>> {
+        let amend = |(page, payload)| {
+            let old = image(self.copy, &self.config, page)?;
+            Some((page, old.amended(self.config.identity, page, payload)))
+        };
+        self.pages.changed_pages().map(amend).collect()
+    }
+
     /// `None` if damage hides the answer.
     pub fn read<T>(&mut self, job: impl Fn(&mut Offline) -> Result<T, Unanswered>) -> Option<T> {
         let Self {
@@ -26,18 +35,22 @@ impl<'a> RestoredPages<'a> {
             config,
             pages,
         } = self;
-        let image = |page: PageId| {
-            let read = copy.read_new(config.file(FileKind::Pages), page.offset(), 1, PAGE_BYTES);
-            let (found, image) = VerifiedPage::recognise(&read.ok()?.0[0], config.identity)?;
-            (found == page).then_some(image)
-        };
         loop {
             match job(pages) {
-                Err(Unanswered::Needs(wanted)) => {
-                    pages.load(wanted.iter().map(|&it| (it, image(it))).collect())
-                }
+                Err(Unanswered::Needs(wanted)) => pages.load(
+                    wanted
+                        .iter()
+                        .map(|&it| (it, image(*copy, config, it)))
+                        .collect(),
+                ),
                 outcome => return outcome.ok(),
             }
         }
     }
+}
+
+fn image(copy: &dyn Disk, config: &Config, page: PageId) -> Option<VerifiedPage> {
+    let read = copy.read_new(config.file(FileKind::Pages), page.offset(), 1, PAGE_BYTES);
+    let (found, image) = VerifiedPage::recognise(&read.ok()?.0[0], config.identity)?;
+    (found == page).then_some(image)
 }

@@ -154,6 +154,12 @@ pub(super) fn archive(
         );
         Problem::new(Note, ProblemKind::Archive, text)
     }));
+    if let count @ 1.. = archive.remnants {
+        let text = format!(
+            "The archive has remnants ({count}), in which deleted mail stays: see `candor archive remnants`."
+        );
+        problems.push(Problem::new(Note, ProblemKind::Archive, text));
+    }
     Some(ArchiveOverview {
         url,
         lag_ms: lag_ms.unwrap_or(0),

@@ -100,6 +100,8 @@ pub(super) fn all() -> Vec<Route> {
         route("POST /v1/archive/begin", Admin, archive::begin, "Begin the archive").takes::<archive::BeginArchive>(),
         route("POST /v1/archive/claim", Admin, archive::claim, "Claim the archive for this cluster"),
         route("POST /v1/archive/resume", Admin, archive::resume, "Resume archiving"),
+        route("GET /v1/archive/remnants", Admin, crate::remnants::list, "List what no pruning of the archive reaches"),
+        route("POST /v1/archive/discard", Admin, crate::remnants::discard, "Destroy one of those remnants").takes::<crate::remnants::Discard>(),
         route("POST /v1/archive/flush", Admin, archive::flush, "Flush the archive"),
         route("POST /v1/databases/{id}/archive/verify", Admin, archive::verify, "Verify a database's archive"),
 

@@ -53,6 +53,7 @@ const MAX_ORDERS: usize = 256;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A forcing is then refused, unless it is to go without the archive's word.
 const TIMELINE_TIMEOUT: Duration = Duration::from_secs(5);
+const COUNT_REMNANTS_EVERY: Duration = Duration::from_secs(120);
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
 pub(crate) const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -394,8 +395,14 @@ async fn last_timeline(history: History, runtime: &Handle, database: DatabaseId)
 
 /// The uploaders report what is wrong with the archive.
 async fn follow_histories(history: History) {
+    let mut counted: Option<Instant> = None;
     loop {
         _ = history.note_new_histories().await;
+        if counted.is_none_or(|it| it.elapsed() > COUNT_REMNANTS_EVERY)
+            && history.count_remnants().await.is_ok()
+        {
+            counted = Some(Instant::now());
+        }
         tokio::time::sleep(FOLLOW_HISTORIES_EVERY).await;
     }
 }

@@ -19,8 +19,8 @@ use candor_cluster::Safeguards;
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::LIFT_STEP_SECONDS;
 use candor_replica::NodeId;
-use candor_store::LogPoint;
-use futures_util::future::join_all;
+use candor_store::{Config, LogPoint};
+use futures_util::future::{LocalBoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle};
@@ -44,6 +44,19 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// A damaged archive is read again no more often than this.
 const LAST_RETRY: Duration = Duration::from_secs(600);
 
+/// The copies that a restore has just written, and that nobody has opened yet.
+pub struct NewCopies<'a> {
+    pub history: &'a History,
+    pub at: UnixMs,
+    pub disks: &'a [&'a dyn Disk],
+    pub config: Config,
+    pub has_lost_pages: bool,
+    pub finishes_long_changes: bool,
+}
+
+/// It may refuse or amend the copies, and returns lines for the operator.
+type Settle = fn(NewCopies<'_>) -> LocalBoxFuture<'_, Result<Vec<String>, ArchiveError>>;
+
 pub struct RestoreSource {
     pub url: String,
     pub key: Key,
@@ -51,6 +64,8 @@ pub struct RestoreSource {
     pub at: UnixMs,
     pub bounds: RestoreBounds,
     pub accepts_loss: bool,
+    pub finishes_long_changes: bool,
+    pub settle_work_under_way: Settle,
     /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
     pub has_every_order: bool,
     pub find_undone: FindUndone,
@@ -248,6 +263,16 @@ impl Restoring {
             (vec![why.to_owned()], Safeguards::unknown_holds())
         } else {
             let restored = self.runtime.block_on(restore)?;
+            let settled = self
+                .runtime
+                .block_on((source.settle_work_under_way)(NewCopies {
+                    history,
+                    at: source.at,
+                    disks: &disks,
+                    config,
+                    has_lost_pages: !restored.lost_pages.is_empty(),
+                    finishes_long_changes: source.finishes_long_changes,
+                }))?;
             let ends_early = source.at != UnixMs::LATEST
                 || restored.cut_short_by.is_some()
                 || !source.left_empty.is_empty();
@@ -259,7 +284,10 @@ impl Restoring {
                 config,
             };
             let found = self.runtime.block_on((source.find_undone)(copy))?;
-            ([restored.report(), found.report].concat(), found.orders)
+            (
+                [restored.report(), settled, found.report].concat(),
+                found.orders,
+            )
         };
         if !source.has_every_order {
             undone.dropped = Safeguards::unknown().dropped;

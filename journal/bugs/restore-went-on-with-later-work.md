@@ -1,0 +1,23 @@
+# A restored cluster finished a later change, and sent a redirect again
+
+**Found by** the second reading of the limits.
+
+**How it showed.** `restore --at` a time within a large EXPUNGE gave none of that mail, though the EXPUNGE was confirmed only later.
+A redirect that was queued at that time went out a second time.
+
+**Cause.** The pages of that moment hold work that is under way, and a new active goes on with it, as after a failover.
+
+**Fix.** Both kinds of restore look at their copies before anything opens them, in `later_orders/under_way.rs`.
+
+| for a long change | why not, or why |
+|---|---|
+| Undo it | Its steps have freed pages, which other accounts may have taken since |
+| Step the database back to before it | That drops other accounts' confirmed mail |
+| Refuse, name a time just before it, and take `--finish-long-changes` | Chosen. Only the operator knows which of the two matters |
+
+A redirect leaves the restored outbox if a later state of the history has the note that the relay took it. That it has left the outbox there is not enough:
+it may have been returned to INBOX, which the restore undoes. The amended pages keep their versions, which is safe since the new cluster's maps have no fingerprints yet.
+
+**Cost.** With `--at`, one read of each account's header, and of the later log if any redirect is queued. In a busy fleet most times need the option.
+
+**Tests.** `test_amid_long_changes.WholeCluster` and `test_outbox_exits.Restores`.
