@@ -25,6 +25,6 @@ The first migration, and any with a higher value, needs etcd. Each node's first 
 
 **Limits.**
 
-- The mark stops at 3 × 2³⁰, as every count does. A first draft let it go to 7 × 2²⁹. By calculation, one such source, a forcing, a growth and a restore would then leave no value for any new account.
+- The mark stops at 3 × 2³⁰, as every count does. A higher bound was considered and not built. With 7 × 2²⁹, by calculation, one such source, a forcing, a growth and a restore would then leave no value for any new account.
   So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
 - A quarantined account is not raised, nor an unused one on a full disk. Refusing its logins would keep its owner from the mail.

@@ -1,6 +1,7 @@
 """A rename writes to two databases, and a forcing may undo one of them."""
 
 import shutil
+from collections.abc import Callable
 
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
@@ -18,6 +19,25 @@ class Forced(AccountSteps, ClusterCase):
     def test_nor_before_the_accounts_are_confirmed(self) -> None:
         self.assert_taken(self.undo_the_name())
 
+    def test_an_account_does_not_go_back_to_a_name_that_another_has_by_now(self) -> None:
+        self.start(databases=2, users=8).wait_healthy()
+        users = list(map(address, range(8)))
+        old, new, *_ = (it for it in users if self.cluster.database_of(it) == 0)
+        first_address = next(it for it in users if self.cluster.database_of(it) == 1)
+        for name in (old, new):
+            self.order("user delete", name)
+        self.order("user rename", first_address, old)
+
+        def pass_the_name_on() -> None:
+            self.order("user rename", old, new)
+            self.order("alias delete", old)
+            self.add_account(old)
+
+        self.undo(1, pass_the_name_on)
+        self.order("database confirm-accounts", 1)
+        self.assertEqual(self.login_result(new), "OK")
+        self.assert_taken(new)
+
     def assert_taken(self, name: str) -> None:
         self.assertIn("exists", self.refusal("user add", name, "--password", "another"))
         names = self.order("user list").split()
@@ -29,22 +49,26 @@ class Forced(AccountSteps, ClusterCase):
         users = {cluster.database_of(it): it for it in map(address, range(8))}
         name, first_address = users[0], users[1]
         self.order("user delete", name)
+        self.undo(0, lambda: self.order("user rename", first_address, name))
+        return name
+
+    def undo(self, database: int, orders: Callable[[], object]) -> None:
+        cluster = self.cluster
         cluster.checkpoint()
         witness, *others = cluster.nodes
-        cluster.switch_over(0, witness)
+        cluster.switch_over(database, witness)
         before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in others}
-        self.order("user rename", first_address, name)
+        orders()
         # The record then names an epoch that the old copies lack, so the database waits.
-        cluster.switch_over(0, others[0])
+        cluster.switch_over(database, others[0])
         cluster.wait_healthy()
         for node in cluster.nodes:
             node.kill()
         for node in others:
-            shutil.rmtree(node.data / "db0")
-            shutil.copytree(before[node] / "db0", node.data / "db0")
-        shutil.rmtree(witness.data / "db0")
+            shutil.rmtree(node.data / f"db{database}")
+            shutil.copytree(before[node] / f"db{database}", node.data / f"db{database}")
+        shutil.rmtree(witness.data / f"db{database}")
         in_parallel(lambda node: node.start(), cluster.nodes)
-        wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
-        self.order("database force-activate", 0, "--accept-data-loss")
+        wait_until(lambda: "Answering" in cluster.command("database force-activate", database).stdout, "it to wait")
+        self.order("database force-activate", database, "--accept-data-loss")
         cluster.wait_healthy()
-        return name

@@ -10,6 +10,9 @@
 **Fix.** Before a database in doubt gives an address away or is confirmed, the node reads every directory, and puts back each name that lacks its record.
 One reading serves all databases until a timeline changes. A cluster that has never had a rename skips it.
 
+The other half can be undone too: the account goes back to a name that has been freed since, and that another may have. `confirm-accounts` then repeats the rename to the alias that was claimed last.
+If the same forcing undid that alias, the account has no name that logs in until an operator renames it by its first address.
+
 **Not chosen.** A note of each rename in etcd would be bounded, and would not outlast a restore.
 
 **Cost.** In a cluster that has had a rename, those commands need every database to answer. The first rename needs etcd.

@@ -144,6 +144,7 @@ pub(super) async fn confirm(
         return Ok(StatusCode::NO_CONTENT);
     }
     admin.put_names_back(database).await?;
+    admin.repeat_undone_renames(database).await?;
     admin.raise_all_validities(database).await?;
     let undone = host.all_undone_safeguards(database).await?;
     for note in undone.all_notes() {

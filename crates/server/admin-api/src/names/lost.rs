@@ -28,6 +28,8 @@ struct Search {
     /// Each with its account's first address. In the end only those without an alias are left.
     names: BTreeSet<(Address, Address)>,
     aliases: BTreeSet<(Address, Address)>,
+    /// By first address: the alias that a rename claimed last, with the account's version then.
+    last_claims: BTreeMap<Address, (u32, Address)>,
 }
 
 impl Admin {
@@ -71,6 +73,30 @@ impl Admin {
         Ok(())
     }
 
+    /// After [`Self::put_names_back`]. An account of this database may have gone back to a name that has
+    /// been freed since. It gets its last name again, if that one's record is left.
+    pub(crate) async fn repeat_undone_renames(&self, database: DatabaseId) -> Result<(), ApiError> {
+        let claims = self.lost_names.0.lock().await.last_claims.clone();
+        for (first_address, (version, last_name)) in claims {
+            let Meaning::FirstAddress(account) = self.meaning(&first_address).await? else {
+                continue;
+            };
+            let leads_here = async |name| {
+                let owner = self.meaning(name).await?.into_account();
+                Ok::<_, Refusal>(owner.is_some_and(|it| it.first_address == first_address))
+            };
+            if self.host().database_of(&first_address) == database
+                && version >= account.profile.naming.version
+                && !leads_here(account.name()).await?
+                && leads_here(&last_name).await?
+            {
+                self.rename(&account, &last_name).await?;
+                tracing::warn!(account = %first_address, name = %last_name, "repeated a rename that was undone");
+            }
+        }
+        Ok(())
+    }
+
     async fn names_without_alias(
         &self,
         database: DatabaseId,
@@ -98,13 +124,22 @@ impl Search {
             match entry {
                 AddressUse::Account { name } => self.names.extend(name.map(|it| (it, address))),
                 AddressUse::Alias(alias) => {
-                    (self.aliases).extend(alias.claimed_at.map(|_| (address, alias.account)))
+                    let Some(version) = alias.claimed_at else {
+                        continue;
+                    };
+                    let claim = (version, address.clone());
+                    if self.last_claims.get(&alias.account) < Some(&claim) {
+                        self.last_claims.insert(alias.account.clone(), claim);
+                    }
+                    self.aliases.insert((address, alias.account));
                 }
             }
         }
         if self.after.is_none() {
             let aliases = std::mem::take(&mut self.aliases);
             self.names.retain(|it| !aliases.contains(it));
+            let accounts = BTreeSet::from_iter(self.names.iter().map(|it| &it.1));
+            self.last_claims.retain(|it, _| accounts.contains(it));
             self.is_complete = true;
         }
     }

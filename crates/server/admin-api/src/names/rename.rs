@@ -45,7 +45,11 @@ pub(crate) async fn run(
 }
 
 impl Admin {
-    async fn rename(&self, account: &NamedAccount, to: &Address) -> Result<(), ApiError> {
+    pub(super) async fn rename(
+        &self,
+        account: &NamedAccount,
+        to: &Address,
+    ) -> Result<(), ApiError> {
         let version = account.profile.naming.version;
         if *to == account.first_address {
             self.edit_naming(
