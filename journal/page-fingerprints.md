@@ -24,8 +24,7 @@ restart opens such an epoch, so only a fork from before the upgrade goes without
 At first a running copy was refused only if its ids *differed*. A fork from before the upgrade has no id to differ, so its page was taken
 (`a_running_fork_supplies_no_page_that_has_no_fingerprint`). The price of the proof: such a fork cannot supply the old pages that it shares either. They are never given up while it runs.
 
-One case has no fix. A fork from before the upgrade that wrote the same pages at the same positions, and is seeded after the log has gone, has the same map as an honest copy that was away.
-Nothing that was stored tells them apart, and to refuse the old pages of both would give up last sources. Its seed is refused once any such page has a fingerprint on both sides.
+A seed [fetches the pages](bugs/a-seeded-fork-kept-its-pages.md) that neither a fingerprint nor an id proves.
 
 **What went.** `Epochs::proven_end` guessed from the epochs' ends why two logs differ. Now it only finds the last shared id.
 

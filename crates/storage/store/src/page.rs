@@ -57,6 +57,9 @@ impl Fingerprint {
     /// For a page that an earlier release or a restore wrote, until it is read or changed.
     pub const UNKNOWN: Self = Self([0; 4]);
 
+    /// Unknown too, and this copy's own image of that version may be a fork's. Only a patch ends that.
+    pub const UNPROVEN: Self = Self([0xff; 4]);
+
     pub fn of(checksum: Checksum) -> Self {
         let (first, _) = U32::read_from_prefix(checksum.as_bytes()).expect("it is longer");
         Self(first.get().max(1).to_le_bytes())
@@ -67,7 +70,17 @@ impl Fingerprint {
     }
 
     pub fn is_known(self) -> bool {
-        self != Self::UNKNOWN
+        self != Self::UNKNOWN && self != Self::UNPROVEN
+    }
+
+    /// What an image from another copy is held to.
+    pub fn for_other_copy(self) -> Self {
+        if self.is_known() { self } else { Self::UNKNOWN }
+    }
+
+    /// Whether an image with the fingerprint `found` must be refused.
+    pub fn refuses(self, found: Self) -> bool {
+        self != Self::UNKNOWN && self != found && !Sabotage::ignores_fingerprints()
     }
 
     /// Whether both are known, and name different content.
@@ -167,7 +180,7 @@ impl VerifiedPage {
         let damage = match identify(&image, expected.identity, expected.page) {
             Ok(found) if found == expected.version => {
                 let fingerprint = Fingerprint::of(header(&image).envelope.checksum);
-                if !fingerprint.contradicts(expected.fingerprint) {
+                if !expected.fingerprint.refuses(fingerprint) {
                     return Ok(Self(Arc::new(image)));
                 }
                 Damage::OtherHistory

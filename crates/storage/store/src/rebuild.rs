@@ -82,7 +82,10 @@ impl Patchwork {
         }
         self.wanted.write(&mut base, self.checksum?);
         let is_whole = page::identify(&base, self.wanted.identity, self.wanted.page).is_ok();
-        let is_foreign = Fingerprint::of(self.checksum?).contradicts(self.wanted.fingerprint);
+        let is_foreign = self
+            .wanted
+            .fingerprint
+            .refuses(Fingerprint::of(self.checksum?));
         (is_whole && !is_foreign).then_some(base)
     }
 

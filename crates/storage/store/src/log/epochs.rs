@@ -166,6 +166,14 @@ impl Epochs {
         shared.map_or(Position(0), EpochId::position)
     }
 
+    /// Where the last timeline that both logs have began. One forcing or restore chose all before that.
+    pub fn shared_timeline_start(&self, other: &Self) -> Position {
+        let endless = Position(u64::MAX);
+        let timeline = self.timeline(self.shared_end(endless, other, endless));
+        let start = self.starts.iter().find(|start| start.epoch == timeline);
+        start.map_or(Position(0), |start| start.position)
+    }
+
     /// Where `epoch` ends in a log that ends at `end`, if it is part of that log.
     pub fn end_of(&self, epoch: Epoch, end: Position) -> Option<Position> {
         let at = self

@@ -6,7 +6,7 @@ use super::redo::{OnDisk, Redo};
 use super::{MAX_REDO_BYTES, Pager, Purpose};
 use crate::change::Change;
 use crate::outbox::{Event, Outbox};
-use crate::page::{self, Rejected};
+use crate::page::{self, Fingerprint, Rejected};
 use crate::sabotage::Sabotage;
 use crate::{Damage, Lsn, PAGE_BYTES, PageFault, PageId, VerifiedPage};
 
@@ -158,7 +158,8 @@ impl Pager {
         if let Err(damage) = page::identify(bytes, self.config.identity, page) {
             return Patched::Refused(damage);
         }
-        let wanted = self.wanted(page);
+        let mut wanted = self.wanted(page);
+        wanted.fingerprint = wanted.fingerprint.for_other_copy();
         let image = match VerifiedPage::check(Buffer::padded(bytes), wanted) {
             Ok(image) => image,
             Err(Rejected { image, .. }) if Sabotage::NoPatchCheck.is_on() => {
@@ -183,6 +184,9 @@ impl Pager {
             && self.can_reach(found)
         {
             return Patched::Refused(Damage::Ahead { found });
+        }
+        if self.map.fingerprint(page) == Fingerprint::UNPROVEN {
+            self.changed.insert(page);
         }
         self.map.learn(page, &image);
         self.heal(page, Some(image), out);

@@ -143,7 +143,13 @@ impl Store {
             end: self.end().position,
             pages: pages
                 .iter()
-                .map(|&it| (it, self.version(it), self.pager.map.fingerprint(it)))
+                .map(|&it| {
+                    (
+                        it,
+                        self.version(it),
+                        self.pager.map.fingerprint(it).for_other_copy(),
+                    )
+                })
                 .collect(),
         }
     }

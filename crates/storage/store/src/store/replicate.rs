@@ -6,6 +6,7 @@ use super::{Finished, Store};
 use crate::cache::Tenant;
 use crate::log::{self, Log};
 use crate::outbox::Event;
+use crate::page::Fingerprint;
 use crate::pager::Pager;
 use crate::routine::Routine;
 use crate::{
@@ -208,7 +209,11 @@ impl Store {
     /// The applied flush map, frozen, for another copy to start from.
     pub fn map_image(&self) -> MapImage {
         let mut image = self.pager.image();
-        image.pending.clear();
+        for page in std::mem::take(&mut image.pending).into_iter().map(PageId) {
+            if image.map.fingerprint(page) == Fingerprint::UNPROVEN {
+                (image.map).set(page, image.map.position(page), Fingerprint::UNKNOWN);
+            }
+        }
         image
     }
 
@@ -276,7 +281,7 @@ impl Store {
         if image.map.epochs.timeline(point.position) > self.timeline() {
             self.known_commit = Position::START;
         }
-        image.pending = self.pager.behind(&image.map);
+        image.pending = self.pager.behind(&image.map) | self.doubt_own_pages(&mut image);
         // The ring's log goes, so the pages that it was kept for are read back like the seed's own.
         image.unconfirmed = self.pages_changed_since(self.read_back_from()) | self.unconfirmed();
         let block = self.log.block_before(point.position);
