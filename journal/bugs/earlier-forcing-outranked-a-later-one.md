@@ -26,6 +26,19 @@ the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failov
 **Cost.** The returning copy stops the database until an operator chooses. A forcing may use up two gaps of epochs. A new reason to wait.
 The order has a new field on the links. A hung archive adds up to 2 s to the command.
 
-**Left.** Without an archive that has the others and answers in time, the last forcing cannot be the highest: nothing else knows of them, and any margin that it added they would have added twice.
-`a_forcing_outranks_two_earlier_ones_that_it_never_knew` is expected to fail. An archive that answers too late is then stuck as above.
-The timeline that a move begins on an operator's word has no floor either.
+## Order by descent
+
+Numbers still decided in two places, both found by reading. A record that was not known to be restored let its timeline beat every lower one, so a returning copy with the latest mail was set aside unasked.
+And an active of the earlier forcings, back from a pause with its acker, wrote its own record over that of the last.
+
+No numbering can mend that: the last forcing knows nothing of the others, and any margin that it added they would have added twice.
+
+**Fix** (`failover::lineage`). The record lists the timelines that its forcings knew of: its own earlier ones, those of the copies that answered, and the archive's. One timeline is later than another only if that is in
+its log or in this list. An active that meets any other, in a copy or in the record, steps down. The failover then waits for an operator.
+
+**Cost.** That wait also comes if the unknown timeline was in fact the earlier. In a database that has been forced, a failover gives a copy that is up 0.2 s to speak.
+
+**Tests.** The simulator's `rival_timelines`, which both fail if numbers decide, and `a_timeline_descends_only_from_those_that_its_forcings_knew_whatever_their_numbers`.
+
+**Left.** While no node with the later mail is up, and etcd has gone back unseen, nothing can stop the earlier timeline. A record has no list if an earlier release forced it, or if etcd was wiped since.
+If the two timelines share no node, the lower one's copies have no voice, and are set aside with an alarm. An archive that answers too late is stuck as above.

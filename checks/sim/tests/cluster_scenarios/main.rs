@@ -32,6 +32,7 @@ mod read_errors;
 mod rebuilds_and_restores;
 mod restores;
 mod retention;
+mod rival_timelines;
 mod seeds;
 mod segment_scrub;
 mod skips;

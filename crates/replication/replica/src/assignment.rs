@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use candor_store::Epoch;
@@ -32,6 +32,9 @@ pub struct Assignment {
     /// That of `published_epoch`. An earlier release wrote none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Epoch>,
+    /// Those that the forcings so far knew of, whether they kept them or gave them up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_timelines: Option<BTreeSet<Epoch>>,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
     /// What was committed when an acker was last dropped. A failover no longer waits for that copy,
@@ -97,6 +100,7 @@ impl Assignment {
             published_epoch: Epoch(0),
             active: copies[0],
             timeline: None,
+            earlier_timelines: None,
             ackers: copies[1..].to_vec(),
             commit_at_drop: None,
             skips: 0,

@@ -16,6 +16,7 @@ use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
 use crate::invariant::invariant;
 use crate::passive::Passive;
+use crate::standing::Standing;
 use crate::{Assignment, Force, InstanceId, Message, NodeId, Notice};
 
 /// After a failed activation, the other copies get this long to try.
@@ -177,6 +178,9 @@ impl Role {
             // A published active puts its own record back, unless another copy has the epoch now.
             let is_rival = current.epoch == ours.epoch
                 && (current.candidate, current.claimant) != (cx.me, cx.instance);
+            // A lower timeline that this one does not descend from may have begun since.
+            let is_foreign = |it| !ours.descends_from(it) && cx.store.end_of_epoch(it).is_none();
+            let is_rival = is_rival || current.timeline.is_some_and(is_foreign);
             if ours.serving().is_none() || is_rival || found > ours.version {
                 return self.resign(cx, "the coordinator no longer has its claim");
             }
@@ -266,8 +270,20 @@ impl Role {
                     _ => self.give_up(cx, reason),
                 }
             }
+            Message::Follow { standing, .. } if self.has_rival(cx, from, &standing) => {
+                self.give_up(cx, "a copy has mail of a forcing that may be the later one");
+            }
             message => self.receive_in_role(cx, from, message),
         }
+    }
+
+    /// If so, that copy must not be set aside. A failover then waits for an operator's choice.
+    fn has_rival(&self, cx: &Context, node: NodeId, its: &Standing) -> bool {
+        matches!(self, Self::Active(active)
+            if active.assignment.never_knew(its.timeline)
+                && active.is_published()
+                && active.assignment.copies.contains(&node)
+                && its.is_rival_of(&cx.store.runs_from(Position::START), cx.store.timeline()))
     }
 
     fn receive_in_role(&mut self, cx: &mut Context, from: NodeId, message: Message) {

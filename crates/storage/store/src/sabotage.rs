@@ -69,6 +69,8 @@ pub enum Sabotage {
     IgnoreConfirmations,
     /// A change is confirmed though only the two nodes that hold it know of it.
     NoThirdParty,
+    /// A record's timeline is taken to be later than every lower one.
+    OrderTimelinesByNumber,
     /// A node that is told of a commit keeps that only in memory.
     ThirdPartySavesNothing,
     /// A dropped acker's node will do as the third party, though no activation waits for it.

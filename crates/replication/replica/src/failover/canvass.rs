@@ -109,7 +109,8 @@ impl Canvass {
         }
         heard.retain(|&node, _| cx.placement.has_voter(node) || is_brought_in(node));
         let claim = claim(cx.me, cx.instance, &base, heard.values());
-        let Some(claim) = claim.and_then(|it| force.map_or(Some(it.clone()), |by| by.raise(it)))
+        let Some(claim) =
+            claim.and_then(|it| force.map_or(Some(it.clone()), |by| by.raise(it, &heard)))
         else {
             return;
         };
@@ -152,8 +153,10 @@ impl Canvass {
             && (heard.get(&known.candidate)).is_none_or(|its| its.promised < known.epoch);
         let delay = BETTER_COPY_HEAD_START * (rank + u32::from(is_under_way));
         // Two claims in a row have failed, perhaps on the word of a copy that is about to speak.
+        // After a forcing, that copy may hold a rival timeline.
         let is_unheard = |node| cx.up.contains(&node) && !heard.contains_key(&node);
-        let awaits_third = known.epoch.0.saturating_sub(known.published_epoch.0) >= 2
+        let awaits_third = (known.epoch.0.saturating_sub(known.published_epoch.0) >= 2
+            || known.earlier_timelines.is_some())
             && cx.since(self.began) < ANNOUNCE_EVERY
             && claim.placement().voters().any(is_unheard);
         if cx.since(since) >= delay && !awaits_third && cx.coordinator.proposal().is_none() {

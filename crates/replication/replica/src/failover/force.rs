@@ -180,7 +180,8 @@ impl Force {
         record
     }
 
-    pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
+    pub(super) fn raise(&self, mut claim: Assignment, heard: &Heard) -> Option<Assignment> {
+        claim.note_earlier_timelines(heard.values().map(|its| its.timeline).chain([self.floor]));
         claim.reopen_move();
         claim.forked = false;
         claim.epoch = claim.epoch.max(self.floor);
@@ -194,7 +195,8 @@ impl Force {
 /// rise more slowly than the clock, so the time is above them too, unless that copy is two
 /// timelines ahead: see `rule::unordered_timeline`. The first epoch of a timeline is also its
 /// lowest UIDVALIDITY, and those start from the time as well.
-pub(crate) fn claim_timeline(claim: Assignment, unix_seconds: u64) -> Option<Assignment> {
+pub(crate) fn claim_timeline(mut claim: Assignment, unix_seconds: u64) -> Option<Assignment> {
+    claim.note_earlier_timelines([]);
     let epoch = claim.epoch.next_timeline(unix_seconds)?;
     let least = u64::from(epoch.0) * VERSIONS_PER_EPOCH;
     Some(Assignment {
@@ -333,19 +335,30 @@ mod tests {
             unix_seconds: now + 120,
             floor: Epoch(0),
         };
-        let forced = |floor| order.above(floor).raise(first.clone()).unwrap().epoch;
+        let forced = |floor| {
+            order
+                .above(floor)
+                .raise(first.clone(), &Heard::new())
+                .unwrap()
+                .epoch
+        };
         assert!(forced(archived).starts_timeline(archived));
         assert_eq!(forced(Epoch(u32::MAX)), forced(Epoch(0)));
     }
 
-    // Known issue, expected to fail: without the archive, nothing that it can ask knows of the others.
     #[test]
-    #[should_panic(expected = "is lower")]
-    fn a_forcing_outranks_two_earlier_ones_that_it_never_knew() {
+    fn a_timeline_descends_only_from_those_that_its_forcings_knew_whatever_their_numbers() {
         let (now, first) = (1_800_000_000, Assignment::new([0, 1, 2].map(NodeId).into()));
-        let once = claim_timeline(first.clone(), now).unwrap();
-        let twice = claim_timeline(once, now + 60).unwrap();
-        let last = claim_timeline(first, now + 120).unwrap();
-        assert!(last.epoch > twice.epoch, "its timeline is lower");
+        let force = |record: &Assignment, seconds| {
+            let claim = claim_timeline(record.clone(), now + seconds).unwrap();
+            Assignment {
+                timeline: Some(claim.epoch),
+                ..claim
+            }
+        };
+        let once = force(&first, 0);
+        let (twice, last) = (force(&once, 60), force(&first, 120));
+        assert!(last.epoch < twice.epoch && twice.descends_from(once.epoch));
+        assert!(twice.never_knew(last.epoch) && last.never_knew(twice.epoch));
     }
 }

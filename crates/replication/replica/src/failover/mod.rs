@@ -16,6 +16,7 @@ mod clean_stop;
 mod confirmations;
 mod folders;
 mod force;
+mod lineage;
 mod rule;
 mod saved_commits;
 mod unraised;

@@ -7,7 +7,7 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use super::{Heard, chain, clean_stop, folders};
+use super::{Heard, chain, clean_stop, folders, lineage};
 use crate::standing::{Standing, end_of};
 use crate::{Assignment, NodeId, NotedCommit};
 
@@ -214,8 +214,7 @@ pub fn judge(
 
 /// The copies on `chain`'s timeline, if another that they never knew may have begun after it.
 ///
-/// Each timeline is a gap above the last that its copies knew, so a higher one need not be later.
-/// Only a record that names it, and was never restored, shows that it is.
+/// Only a record that descends from the other, and was never restored, shows that it is the later.
 fn unordered_timeline(
     chain: &[Run],
     record: &Assignment,
@@ -224,20 +223,16 @@ fn unordered_timeline(
 ) -> Option<Vec<NodeId>> {
     let published = record.published_epoch;
     let noted = record.timeline.unwrap_or(noted.timeline);
-    let is_on_chain =
-        |run: &Run| (chain.iter()).any(|it| [it.epoch, it.parent].contains(&run.epoch));
+    let is_on_chain = |run: &Run| lineage::is_on_chain(run, chain);
     let kept = heard
         .values()
         .filter(|its| its.runs.last().is_some_and(is_on_chain));
     let timeline = kept.map(|its| its.timeline).max()?;
     let holders = heard.iter().filter(|(_, its)| its.timeline == timeline);
     let holders = Vec::from_iter(holders.map(|(&node, _)| node));
-    let is_rival = |its: &Standing| {
-        let own = || its.runs.iter().filter(|run| run.epoch >= its.timeline);
-        (Epoch(1)..timeline).contains(&its.timeline)
-            && !own().any(is_on_chain)
-            && !own().all(chain::is_only_opened)
-    };
+    let mut rivals = heard
+        .values()
+        .filter(|its| its.is_rival_of(chain, timeline));
     // The other's copies have no voice if this timeline's have moved, but the record speaks for them.
     // A forcing that went on from an earlier epoch of the record's timeline knew of that.
     let is_noted = noted <= published && !published.starts_timeline(noted);
@@ -245,9 +240,9 @@ fn unordered_timeline(
     let is_passed_by = |run: &Run| run.parent < recorded && published < run.epoch;
     let is_record_rival = published.starts_timeline(Epoch(0)) && chain.iter().any(is_passed_by);
     let is_unordered = match published < timeline {
-        true => is_record_rival || heard.values().any(is_rival),
+        true => is_record_rival || rivals.next().is_some(),
         // A backup that names this timeline may be from before the other began.
-        false => record.doubted && heard.values().any(is_rival),
+        false => rivals.any(|its| record.doubted || record.never_knew(its.timeline)),
     };
     is_unordered.then_some(holders)
 }
