@@ -12,7 +12,7 @@ Any change of timing alters a seed's course, so each fix below was tried on a bu
 | `cluster` 1082264163 | A copy dropped a record that a cut-off node never had | The checker's fault. It measured the segments on a disk that was dropping writes, and so saw room that the copy could not know of |
 | `forced` 1082260197, `moving` 1082251791 | A hang | Two documented waits for a second order to force. The simulated operator now gives it |
 | `forced` 1082251756, 1082258575 | A hang | By their stories, the first of those waits. They no longer failed on the build that was tried |
-| `forced` 1082257506 | The checker of histories ran out of steps | It no longer failed on that build either. The history of c53f2f17 has no verdict |
+| `forced` 1082257506 | The checker of histories ran out of steps | Of 24 changes in doubt only the second had taken effect, and the search was trying every order after the first. It now also tries few at a time. With that, the run of c53f2f17 passes |
 
 **Cost.** A few small messages while a copy has no active. A run that hangs now has its history judged too.
 
@@ -25,5 +25,5 @@ Over 14,000 each of `cluster` and `forced` ran, and over 10,000 of `moving`. Six
 | `moving` 2027015850, 2027017478 | A move never ended | The record still named a node without a copy, so it was kept empty when it joined. Fixed, with a scenario |
 | `moving` 2027016336 | It never became quiet | [Fixed](late-repair-waited-twice-for-its-read-back.md) |
 | `moving` 2027018145 | No active | The documented wait beside two empty copies. The simulated operator now forces |
-| `cluster` 2027023127 | A copy with a full and lying disk was seeded, and dropped a record whose page another new copy had not read back | Unknown. The third copy had that log |
-| `cluster` 2027024849 | It never became quiet | Unknown |
+| `cluster` 2027023127 | A copy with a full and lying disk was seeded, and dropped a record whose page another new copy had not read back | The checker's fault. The disk had lost that segment. The copy wrote a new one of the same name, which failed and was removed, and the checker took that for the old one. It now lists the segments at each opening |
+| `cluster` 2027024849 | It never became quiet | A copy went on asking its peers for the gaps of damaged segments that it had deleted, for seconds each. It now drops those gaps: `the_gaps_of_segments_that_are_deleted_are_no_longer_asked_for` |

@@ -17,6 +17,7 @@ use super::mailbox::{Deed, Mailbox, Numbers, Told};
 use super::place::Place;
 
 const MAX_STEPS: usize = 2_000_000;
+const SHORT_SEARCH_STEPS: usize = 50_000;
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
@@ -96,30 +97,51 @@ struct Partial {
 /// Returns how many of the changes that were given up took effect, or ended with their timeline.
 pub(super) fn check(account: usize, entries: &mut [Entry]) -> usize {
     entries.sort_by_key(|entry| entry.began);
+    // After one wrong guess among many changes in doubt, a search tries every order of the rest.
+    // So if a short one fails, the next ones let only a few of them take effect in a row.
+    let short = [None, Some(1), Some(2), Some(3)].map(|limit| (limit, SHORT_SEARCH_STEPS));
+    (short.into_iter().chain([(None, MAX_STEPS)]))
+        .find_map(|(limit, steps)| search(account, entries, limit, steps))
+        .unwrap_or_else(|| panic!("undecided history: account {account}"))
+}
+
+/// `None` if it has no verdict. Only a search without a limit can find that there is no order.
+fn search(
+    account: usize,
+    entries: &[Entry],
+    max_in_a_row: Option<usize>,
+    max_steps: usize,
+) -> Option<usize> {
     let start = Partial {
         mailbox: Mailbox::new(),
         next: 0,
         unplaced: Vec::new(),
         youngest_saved: Duration::ZERO,
     };
-    let (mut stack, mut seen) = (vec![start.clone()], FxHashSet::default());
+    let (mut stack, mut seen) = (vec![(start.clone(), 0)], FxHashSet::default());
     let mut furthest = (Duration::ZERO, start);
-    while let Some(mut partial) = stack.pop() {
+    while let Some((mut partial, in_a_row)) = stack.pop() {
         let Some(deadline) = partial.admit(entries) else {
             let given_up = entries.iter().filter(|entry| entry.ended.is_none());
-            return given_up.count() - partial.unplaced.len();
+            return Some(given_up.count() - partial.unplaced.len());
         };
         if !seen.insert(partial.clone()) {
             continue;
         }
-        assert!(
-            seen.len() < MAX_STEPS,
-            "undecided history: account {account}"
-        );
-        partial.push_successors(entries, &mut stack);
+        if seen.len() >= max_steps {
+            return None;
+        }
+        let (given_up, answered) = partial.successors(entries);
+        if max_in_a_row != Some(in_a_row) {
+            stack.extend(given_up.into_iter().map(|it| (it, in_a_row + 1)));
+        }
+        stack.extend(answered.into_iter().map(|it| (it, 0)));
         if deadline > furthest.0 {
             furthest = (deadline, partial);
         }
+    }
+    if max_in_a_row.is_some() {
+        return None;
     }
     let (
         deadline,
@@ -161,8 +183,8 @@ impl Partial {
         }
     }
 
-    /// The likeliest go last, to be tried first.
-    fn push_successors(&self, entries: &[Entry], stack: &mut Vec<Self>) {
+    /// Those that place a change that was given up, and the others. The likeliest go last, to be tried first.
+    fn successors(&self, entries: &[Entry]) -> (Vec<Self>, Vec<Self>) {
         let (mut answered, mut given_up) = (Vec::new(), Vec::new());
         for (index, &at) in self.unplaced.iter().enumerate().rev() {
             let (entry, mut next) = (&entries[at], self.clone());
@@ -194,14 +216,14 @@ impl Partial {
                         && !ends_others
                         && next.mailbox.validities_told() == self.mailbox.validities_told() =>
                 {
-                    return stack.push(next);
+                    return (Vec::new(), vec![next]);
                 }
                 Some(_) => answered.push(next),
                 None if next.mailbox != self.mailbox => given_up.push(next),
                 None => {}
             }
         }
-        stack.extend(given_up.into_iter().chain(answered));
+        (given_up, answered)
     }
 }
 
@@ -262,6 +284,45 @@ mod tests {
             entry(3, None, Deed::Open, Some(Told::Opened { uids, uid_next })),
         ];
         assert_eq!(check(0, &mut entries), 1);
+    }
+
+    #[test]
+    fn one_change_that_took_effect_is_found_among_two_dozen_in_doubt() {
+        let entry = |second, place, deed, told: Option<Told>| Entry {
+            errand: second,
+            timeline: Epoch(told.is_some().into()),
+            place,
+            selected: None,
+            deed,
+            began: Duration::from_secs(second),
+            ended: told.map(|it| (Duration::from_secs(second), it)),
+            left: Duration::from_secs(second),
+            validity: None,
+        };
+        let append = |number| {
+            let (mail, marks) = (Mail { number, bytes: 1 }, Marks(Flags::DELETED));
+            let place = if number == 1 {
+                Place::Archive
+            } else {
+                Place::Inbox
+            };
+            entry(number, place, Deed::Append { mail, marks }, None)
+        };
+        let open = |second, place, uids: Vec<u32>| {
+            let uid_next = uids.len() as u32 + 1;
+            entry(
+                second,
+                place,
+                Deed::Open,
+                Some(Told::Opened { uids, uid_next }),
+            )
+        };
+        let mut entries = Vec::from_iter((0..24).map(append));
+        entries.extend([
+            open(30, Place::Inbox, vec![]),
+            open(31, Place::Archive, vec![1]),
+        ]);
+        check(0, &mut entries);
     }
 
     #[test]

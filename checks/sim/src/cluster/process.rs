@@ -250,6 +250,7 @@ impl Cluster {
                 self.story(format_args!(
                     "{node}: opened at {last}..{end}, commit {known}, {islands:?}"
                 ));
+                self.list_segments_at_opening(node);
                 let pacer = self.process(node).pacer.clone();
                 let folder = self.nodes[node].device.folder;
                 let mut replica = Replica::new(node, folder, store, pacer, self.random.random());

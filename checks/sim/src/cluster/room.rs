@@ -52,6 +52,11 @@ impl Cluster {
         kept + next > budget || spare < percent * MAIL_ROOM_PERCENT + next
     }
 
+    pub(super) fn list_segments_at_opening(&mut self, node: NodeId) {
+        let found = self.disk(node).inner().segments(self.swarm.config.database);
+        (self.sources).note_segments_at_opening(node, &found.expect("memory does not fail"));
+    }
+
     pub(super) fn note_failure_in(&mut self, node: NodeId, file: FileKind) {
         self.process(node).room.has_failed_segment |= file.is_segment();
     }

@@ -5,10 +5,11 @@
 //! is waived for the log that a copy lets go while it is out of room (`room.rs`).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
-use candor_disk::{FileKind, Outcome, Request, SegmentName};
+use candor_disk::{BLOCK_BYTES, FileKind, Outcome, Request, SegmentName};
 use candor_replica::NodeId;
-use candor_store::{Epoch, LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store};
+use candor_store::{Epoch, LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store, claimed_version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::world::PerNode;
@@ -34,6 +35,9 @@ pub(super) struct Log {
     segments: BTreeSet<SegmentName>,
     /// The ring may reuse what lies before this.
     released: Position,
+    /// The copy no longer counts on the log before this, and may zero it.
+    start: Position,
+    ring_bytes: u64,
     /// Segments whose removal the copy has just asked for.
     doomed: Vec<SegmentName>,
     /// The same, until the disk has removed them.
@@ -52,6 +56,9 @@ struct Holdings {
     seen_by_this_copy: FxHashMap<PageId, Position>,
     /// The same, in a segment of images.
     saved: FxHashMap<PageId, Position>,
+    /// The pages that it has found torn, and the newest version that it has since written of each.
+    /// A start makes that from the torn bytes and its log, and so never reads the page whole.
+    torn: FxHashMap<PageId, Position>,
     /// The pages of the records that it has let go for room.
     had_no_room_for: FxHashSet<PageId>,
     /// Forcing made it a copy in this epoch. Earlier log was given up without regard to it.
@@ -141,6 +148,19 @@ impl Sources {
         self.0[node].log = log;
     }
 
+    /// A lying disk may have lost whole segments. Their names can then be used again.
+    pub fn note_segments_at_opening(&mut self, node: NodeId, found: &[SegmentName]) {
+        let log = &mut self.0[node].log;
+        let lost = Vec::from_iter(log.segments.extract_if(.., |name| !found.contains(name)));
+        let is_left = |entry: &Entry| {
+            let holds_it = |name| holds(name, entry.lsn);
+            !lost.iter().any(holds_it) || log.segments.iter().any(holds_it)
+        };
+        log.ring.retain(is_left);
+        log.beyond_ring.retain(is_left);
+        log.leaving.clear();
+    }
+
     /// The node has deleted its copy.
     pub fn forget(&mut self, node: NodeId) {
         let ours = &mut self.0[node];
@@ -165,6 +185,7 @@ impl Sources {
     ) {
         let (ours, end) = (&mut self.0[node], store.end());
         ours.note_decisions(store, copies, is_out_of_room);
+        (ours.log.start, ours.log.ring_bytes) = (store.log_start(), store.config().log_bytes);
         if store.is_seeding() {
             // A scenario shows what a seed must keep.
             ours.log.ring.clear();
@@ -232,12 +253,38 @@ impl Sources {
                     if let Some(found) = found {
                         raise(&mut ours.seen_right, found);
                         raise(&mut ours.seen_by_this_copy, found);
+                    } else if whole_page(image).is_none()
+                        && claimed_version(image) > Some(Lsn::NEVER)
+                    {
+                        ours.torn
+                            .entry(PageId((at / PAGE_BYTES as u64) as u32))
+                            .or_default();
+                    }
+                }
+            }
+            (Request::Write { offset, data, .. }, FileKind::Pages, _) => {
+                let images = data.iter().flat_map(|it| it.chunks_exact(PAGE_BYTES));
+                for (number, image) in ((offset / PAGE_BYTES as u64) as u32..).zip(images) {
+                    if let Some((newest, written)) = ours
+                        .torn
+                        .get_mut(&PageId(number))
+                        .zip(claimed_version(image))
+                        && ours.ever_logged.contains(&written)
+                    {
+                        *newest = written.position.max(*newest);
                     }
                 }
             }
             (Request::Write { data, .. }, FileKind::Segment(name), _) if name.start == name.end => {
                 let images = data.iter().flat_map(|it| it.chunks_exact(PAGE_BYTES));
                 (images.filter_map(whole_page)).for_each(|it| raise(&mut ours.saved, it));
+            }
+            (Request::Write { offset, data, .. }, FileKind::Log, _) => {
+                let bytes = data.iter().flat_map(|it| it.iter());
+                let zeros = bytes.take_while(|&&byte| byte == 0).count() as u64;
+                if zeros >= BLOCK_BYTES as u64 {
+                    self.note_zeros(node, *offset..offset + zeros, copies);
+                }
             }
             (Request::Sync { .. }, FileKind::Segment(name), _) => {
                 _ = ours.log.segments.insert(name)
@@ -256,6 +303,21 @@ impl Sources {
         }
     }
 
+    /// Zeroing old log gives it up, just as the ring's next lap does.
+    fn note_zeros(&mut self, node: NodeId, zeros: Range<u64>, copies: [NodeId; 3]) {
+        let log = &mut self.0[node].log;
+        let is_zeroed = |at: Position| at < log.start && zeros.contains(&(at.0 % log.ring_bytes));
+        let Some(last) = log.ring.iter().rposition(|it| is_zeroed(it.lsn.position)) else {
+            return;
+        };
+        for entry in Vec::from_iter(log.ring.drain(..=last)) {
+            match self.0[node].has_segment_of(entry.lsn) {
+                true => self.0[node].log.beyond_ring.push(entry),
+                false => self.check_may_go(node, &entry, copies),
+            }
+        }
+    }
+
     fn check_may_go(&self, node: NodeId, entry: &Entry, copies: [NodeId; 3]) {
         let (ours, record) = (&self.0[node], entry.lsn);
         for page in &entry.pages {
@@ -264,8 +326,9 @@ impl Sources {
                 covers(&ours.seen_right) || covers(&ours.saved),
                 "last source given up: node {node} dropped record {record}, and never saw page {page} right"
             );
-            let has_had =
-                |it: &Holdings| it.ever_logged.contains(&record) || covers(&it.seen_right);
+            let has_had = |it: &Holdings| {
+                it.ever_logged.contains(&record) || covers(&it.seen_right) || covers(&it.torn)
+            };
             for other in copies.into_iter().filter(|&it| it != node) {
                 let theirs = &self.0[other];
                 let came_later = entry.let_go_among.is_some_and(|it| !it.contains(&other));

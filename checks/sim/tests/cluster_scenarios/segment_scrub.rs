@@ -163,3 +163,29 @@ fn rot_in_a_saved_image_is_reported() {
         assert!(segments(cluster, victim).iter().any(is_rewritten));
     });
 }
+
+#[test]
+fn the_gaps_of_segments_that_are_deleted_are_no_longer_asked_for() {
+    scenario_of(0, |cluster, nodes @ [victim, other, away]| {
+        keep_a_last_source(cluster, nodes);
+        for node in [victim, other] {
+            cluster.disk(node).clear_script();
+            cluster.verify(node);
+        }
+        // No peer answers, so the gaps gather.
+        cluster.kill(other);
+        for name in segments(cluster, victim) {
+            for offset in (0..name.end - name.start).step_by(1 << 18) {
+                rot(cluster, victim, FileKind::Segment(name), offset);
+            }
+        }
+        (0..2).for_each(|_| scrub_once(cluster, victim));
+        for name in segments(cluster, other) {
+            let file = cluster.file(FileKind::Segment(name));
+            cluster.disk(other).inner().remove(file).unwrap();
+        }
+        [other, away]
+            .into_iter()
+            .for_each(|node| cluster.start(node));
+    });
+}

@@ -81,7 +81,13 @@ impl Store {
 
     /// Log that a damaged segment should have, and that no segment has. The scrubber finds it.
     pub fn take_segment_gap(&mut self) -> Option<Range<Position>> {
-        self.segments.gaps.pop_front()
+        // A segment may have been deleted since, and then the peers have let that log go too.
+        loop {
+            let gap = self.segments.gaps.pop_front()?;
+            if self.segments.of_log().any(|it| it.holds(gap.start)) {
+                return Some(gap);
+            }
+        }
     }
 
     /// Writes those of the `records` that are applied, and follow each other, to a new segment.
