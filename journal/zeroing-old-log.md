@@ -12,7 +12,8 @@
 The old log goes by the rule for reusing it (I9), only sooner. Its pages and the map are read back, no page is unconfirmed, and the other two copies and the archive have it.
 Log that is still needed stays in the ring, and is not copied to a segment for this. Afterwards the copy is like one that was seeded at that position, so no format changed.
 
-The model of kept log was not changed. The simulator has the zeroing, with an age of 3 s (`kept_log::old_log`).
+The model of kept log has the zeroing, and loses a page without either of its two conditions. The simulator has it with an age of 3 s, in `kept_log::old_log` and in a third of the stormy runs.
+Its checker holds zeroed log to the same rules as reused log.
 Six batches of 40 stormy seeds were run once with that age. Two passed. Four stopped at a run that was not quiet in time at its end. In the one that was traced, a large ring was still being zeroed. The regular stormy runs have no zeroing.
 
 A wrong guess: that each passive knows how far the other has got. It hears that only with the next record, so an idle one never zeroed its last log. The active now sends a probe when log grows old.

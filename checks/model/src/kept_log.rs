@@ -30,6 +30,10 @@ pub enum Mutation {
     SeedNotReadBack,
     /// A seed discards log that was never read back, unless the active knows that it lacks pages.
     SeedDiscardsRing,
+    /// Old log is zeroed though its page was not read back right.
+    ZeroUnread,
+    /// Old log is zeroed though another copy is not sound.
+    ZeroBesideUnsoundCopy,
 }
 
 pub struct KeptLog {
@@ -141,6 +145,8 @@ pub enum Step {
     ReadBack(usize),
     Repair(usize, Write),
     Recycle(usize),
+    /// Of the oldest record in a ring that is not full.
+    Zero(usize),
     DeleteSegment(usize, u8),
     LoseCache(usize),
 }
@@ -227,6 +233,18 @@ impl KeptLog {
             world.is_out_of_room |= is_precaution;
         }
         copy.recycled = record;
+    }
+
+    /// Unlike the ring's next lap, this can wait. So it never makes a segment, or gives up a precaution.
+    fn zero(&self, world: &mut World, me: usize) {
+        let record = world.copies[me].recycled + 1;
+        let is_precaution =
+            record > world.sound_through(me) && !self.has(Mutation::ZeroBesideUnsoundCopy);
+        let is_needed = world.changes.has(record)
+            && (is_precaution || (!self.has(Mutation::ZeroUnread) && world.is_last_source(me)));
+        if !is_needed {
+            world.copies[me].recycled = record;
+        }
     }
 
     fn delete_segment(&self, world: &mut World, me: usize, record: u8) {
@@ -318,6 +336,9 @@ impl Model for KeptLog {
                 steps.extend(WRITES.map(|write| Step::Repair(me, write)));
             }
             steps.extend(copy.is_ring_full().then_some(Step::Recycle(me)));
+            steps.extend(
+                (copy.recycled < copy.end && !copy.is_ring_full()).then_some(Step::Zero(me)),
+            );
             steps.extend(copy.segments.iter().map(|it| Step::DeleteSegment(me, it)));
         }
     }
@@ -340,6 +361,7 @@ impl Model for KeptLog {
             Step::ReadBack(me) => _ = world.copies[me].read_back(before.wanted(me)),
             Step::Repair(me, write) => self.repair(&mut world, me, write),
             Step::Recycle(me) => self.recycle(&mut world, me),
+            Step::Zero(me) => self.zero(&mut world, me),
             Step::DeleteSegment(me, record) => self.delete_segment(&mut world, me, record),
             Step::LoseCache(me) => world.copies[me].readable = 0,
         }

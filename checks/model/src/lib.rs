@@ -8,6 +8,7 @@
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
+pub mod added;
 pub mod confirmations;
 mod coordinator;
 mod copy;

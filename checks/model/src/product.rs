@@ -99,7 +99,7 @@ impl Scenario {
                 id: None,
             })
         });
-        if self.is_from_archive && claim.published == 0 {
+        if (self.is_from_archive || self.is_added) && claim.published == 0 {
             // No record has named a folder yet.
             assignment.members.clear();
         }

@@ -88,6 +88,8 @@ pub struct Scenario {
     pub coordinator_fills: bool,
     /// The search starts before the first activation of a cluster that was restored from an archive.
     pub is_from_archive: bool,
+    /// The same for an empty database that a growth has added.
+    pub is_added: bool,
     pub mutation: Option<Mutation>,
     /// What the search must come across, or it has shown nothing.
     pub sights: &'static [Sight],
@@ -157,6 +159,8 @@ pub enum Mutation {
     IgnoreReadErrors,
     /// A restored cluster takes three empty folders for a new database.
     BeginRestoredAnew,
+    /// An added database is told to start without a copy, though it has started already.
+    StartWithoutCopyAfterMail,
     /// An active goes on committing after it has left word of its stop.
     CommitAfterStop,
     /// That word is taken to cover any log of its epoch.
@@ -182,6 +186,7 @@ impl Scenario {
         loses_frames: false,
         coordinator_fills: false,
         is_from_archive: false,
+        is_added: false,
         mutation: None,
         sights: &[],
     };

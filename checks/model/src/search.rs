@@ -47,6 +47,7 @@ impl Model for Search {
     fn init_states(&self) -> Vec<World> {
         let mut first = match self.scenario.is_from_archive {
             true => World::restored(&self.scenario),
+            false if self.scenario.is_added => World::added(&self.scenario),
             false => World::healthy(&self.scenario),
         };
         first.compress(&self.scenario);

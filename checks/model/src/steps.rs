@@ -40,6 +40,7 @@ pub enum Step {
     Unmount(Node),
     Remount(Node),
     Stop(Node),
+    StartWithout(Node),
 }
 
 impl World {
@@ -55,6 +56,10 @@ impl World {
             self.leading_steps(scenario, me, steps);
             self.identity_steps(me, steps);
             steps.extend(self.may_stop(me).then_some(Step::Stop(me)));
+            steps.extend(
+                self.may_start_without(scenario, me)
+                    .then_some(Step::StartWithout(me)),
+            );
             // A candidate reads the notes as it claims, so it is too late for one after that.
             let may_note = scenario.notes_commits && self.record.is_published();
             if may_note && self[me].committed > self.noted_commit {
@@ -232,6 +237,7 @@ impl World {
                 self.change_folder(scenario, me);
             }
             Step::Stop(me) => self.stop(scenario, me),
+            Step::StartWithout(absent) => self.start_without(absent),
             Step::FillCoordinator => self.is_coordinator_full = true,
             Step::Restore(backup) => {
                 self.left.restores -= 1;

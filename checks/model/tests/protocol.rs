@@ -4,6 +4,7 @@ use std::sync::{Mutex, PoisonError};
 
 use candor_model::Mutation::*;
 use candor_model::Promise::*;
+use candor_model::added::*;
 use candor_model::scenarios::*;
 use candor_model::stopping::*;
 use candor_model::{Promise, Report, Scenario};
@@ -410,5 +411,14 @@ fn a_cluster_from_an_archive_does_not_begin_anew_in_empty_folders() {
     assert_breaks(
         OneHistory,
         FROM_ARCHIVE_AND_NEW_FOLDERS.mutated(BeginRestoredAnew),
+    );
+}
+
+#[test]
+fn an_added_database_may_start_without_a_copy_until_it_has_started() {
+    assert_holds(ADDED_DATABASE_AND_LIAR);
+    assert_breaks(
+        OneHistory,
+        ADDED_DATABASE_AND_LIAR.mutated(StartWithoutCopyAfterMail),
     );
 }

@@ -97,6 +97,12 @@ fn recycling_after_some_tries_loses_a_page() {
 }
 
 #[test]
+fn zeroing_log_that_is_still_needed_loses_a_page() {
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::ZeroUnread);
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::ZeroBesideUnsoundCopy);
+}
+
+#[test]
 fn keeping_no_log_as_a_precaution_loses_a_page() {
     assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::NoPrecaution);
 }

@@ -36,6 +36,8 @@ pub(super) struct Device {
     /// What it has saved as a third party.
     pub saved_commit: SavedCommit,
     backed_up_commit: SavedCommit,
+    /// A fault has replaced it, or has made it lie, since its copy was last verified.
+    pub may_be_emptied: bool,
     /// Added to every request.
     slowness: Duration,
     throttle: Throttle,
@@ -59,6 +61,7 @@ impl Device {
             backed_up_memory: NodeMemory::default(),
             saved_commit: SavedCommit::default(),
             backed_up_commit: SavedCommit::default(),
+            may_be_emptied: false,
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
@@ -271,6 +274,7 @@ impl Cluster {
         self.kill(node);
         self.story(format_args!("disk of {node} replaced"));
         self.lose_set_aside(node);
+        self.nodes[node].device.may_be_emptied = true;
         self.swap_disk(node, contents);
     }
 

@@ -275,13 +275,16 @@ impl Cluster {
             && self.assignment().members.iter().any(is_discarded)
     }
 
-    /// After a restore, a move's new copy may count as one of two that are empty. Only forcing ends that wait.
+    /// After a restore, a move's new copy may count as one of two that faults have emptied. Only forcing ends that wait.
     pub fn waits_beside_two_empty_copies(&self) -> bool {
         let record = self.assignment();
         let voters = Vec::from_iter(record.hosts().filter_map(|node| self.status(node)));
-        let empty = voters
-            .iter()
-            .filter(|it| it.log_end == candor_store::Position::START);
+        let empty = record.hosts().filter(|&node| {
+            self.nodes[node].device.may_be_emptied
+                && self
+                    .status(node)
+                    .is_some_and(|it| it.log_end == candor_store::Position::START)
+        });
         let mut reasons = voters
             .iter()
             .filter_map(|it| Some(it.waiting.as_ref()?.reason));

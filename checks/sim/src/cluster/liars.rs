@@ -134,6 +134,7 @@ impl Cluster {
 
     fn tell_lies(&mut self, node: NodeId, files: Filter) {
         self.story(format_args!("disk of {node} lies about {:?}", files.kinds));
+        self.nodes[node].device.may_be_emptied |= files.matches(self.file(FileKind::Log));
         let (device, random) = (&self.nodes[node].device, &mut self.random);
         let has_errors = random.random();
         device.set_rates(FaultRates {
@@ -423,6 +424,7 @@ impl Cluster {
                 self.totals.hit(Path::LiarRedeemed);
                 self.liars.suspects.remove(&node);
                 self.liars.keeper = None;
+                self.nodes[node].device.may_be_emptied = false;
             }
             _ => {
                 self.liars.suspects.insert(node, Suspect::Verifying);

@@ -168,6 +168,9 @@ impl Swarm {
             let times = swarm.harms.len().div_ceil(12);
             (swarm.harms).extend([Harm::ThrottledDisk, Harm::SlowLinks].repeat(times));
         }
+        if swarm.config.identity.0[11].is_multiple_of(3) {
+            swarm = swarm.with_short_lived_log();
+        }
         match swarm.config.identity.0[0] % 3 {
             0 => swarm.reshaping(),
             _ => swarm,
