@@ -27,3 +27,5 @@ Over 14,000 each of `cluster` and `forced` ran, and over 10,000 of `moving`. Six
 | `moving` 2027018145 | No active | The documented wait beside two empty copies. The simulated operator now forces |
 | `cluster` 2027023127 | A copy with a full and lying disk was seeded, and dropped a record whose page another new copy had not read back | The checker's fault. The disk had lost that segment. The copy wrote a new one of the same name, which failed and was removed, and the checker took that for the old one. It now lists the segments at each opening |
 | `cluster` 2027024849 | It never became quiet | A copy went on asking its peers for the gaps of damaged segments that it had deleted, for seconds each. It now drops those gaps: `the_gaps_of_segments_that_are_deleted_are_no_longer_asked_for` |
+
+On 0f838550, `forced` 2027037757 was the checker's fault too. A copy had made a page from its torn bytes and its log, and so never read it whole. That now counts, and the seed passes.

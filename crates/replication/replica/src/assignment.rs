@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use candor_store::Epoch;
@@ -34,7 +34,7 @@ pub struct Assignment {
     pub timeline: Option<Epoch>,
     /// Those that the forcings so far knew of, whether they kept them or gave them up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub earlier_timelines: Option<BTreeSet<Epoch>>,
+    pub earlier_timelines: Option<Box<[Epoch]>>,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
     /// What was committed when an acker was last dropped. A failover no longer waits for that copy,

@@ -349,7 +349,7 @@ mod tests {
     #[test]
     fn a_timeline_descends_only_from_those_that_its_forcings_knew_whatever_their_numbers() {
         let (now, first) = (1_800_000_000, Assignment::new([0, 1, 2].map(NodeId).into()));
-        let force = |record: &Assignment, seconds| {
+        let force = |record: &Assignment, seconds: u64| {
             let claim = claim_timeline(record.clone(), now + seconds).unwrap();
             Assignment {
                 timeline: Some(claim.epoch),

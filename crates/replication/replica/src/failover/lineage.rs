@@ -3,6 +3,8 @@
 //! Each is a gap above the last that its forcing knew, so a higher one need not be later. Only descent
 //! shows that: the other is in its log, or its forcing knew of it. Otherwise an operator must choose.
 
+use std::collections::BTreeSet;
+
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Run};
 
@@ -31,8 +33,9 @@ impl Assignment {
         if Sabotage::KeepPlacementNumber.is_on() {
             return;
         }
-        let all = timelines.into_iter().chain(self.timeline);
-        (self.earlier_timelines.get_or_insert_default()).extend(all.filter(|&it| it > Epoch(0)));
+        let known = self.earlier_timelines.take().unwrap_or_default();
+        let all = BTreeSet::from_iter(timelines.into_iter().chain(known).chain(self.timeline));
+        self.earlier_timelines = Some(all.into_iter().filter(|&it| it > Epoch(0)).collect());
     }
 
     pub(crate) fn descends_from(&self, timeline: Epoch) -> bool {

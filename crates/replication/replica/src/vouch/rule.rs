@@ -75,6 +75,17 @@ fn would_remember_later_mail(claim: &Assignment, heard: &Heard) -> bool {
         || claim.is_known_to_be_new()
 }
 
+/// Whether a late swap has finished a move on a restored record, beside an epoch that was published
+/// while that move closed. Two of that epoch's copies answer, so one has each commit of it.
+fn has_finished_move_beside(claim: &Assignment, latest: &Seen, heard: &Heard) -> bool {
+    let staying = latest.copies.iter().filter_map(|node| heard.get(node));
+    latest.placement_number.checked_add(1) == Some(claim.placement_number)
+        && staying.filter(|its| !its.lacks_past()).count() >= 2
+        && heard
+            .values()
+            .any(|its| its.log_end().0 == latest.published)
+}
+
 /// The rule of [`judge`], and beyond it:
 ///
 /// | the nodes                                        | the activation                          |
@@ -120,7 +131,8 @@ pub fn judge_with_votes(
     own.published = own.published.max(end_of(&permit.chain).0);
     let has_latest_copies =
         |copies: &Vec<NodeId>| latest.copies.iter().all(|it| copies.contains(it));
-    let knows_copies = (claim.next_copies().iter().chain([&claim.copies])).any(has_latest_copies);
+    let knows_copies = (claim.next_copies().iter().chain([&claim.copies])).any(has_latest_copies)
+        || has_finished_move_beside(&claim, latest, heard);
     if latest.is_later_than(&own)
         && (!knows_copies || latest.published.starts_timeline(own.published))
     {
@@ -145,4 +157,57 @@ pub fn judge_with_votes(
     }
     // No other node need have heard of a failover under a waiver, and the record may be from before that.
     without_votes(permit, tally.has_watched_pair)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_store::{Position, Record, Run};
+
+    use super::*;
+    use crate::standing::Standing;
+
+    #[test]
+    fn a_move_that_a_late_swap_finished_does_not_wait_for_the_copy_that_has_left() {
+        let run = |epoch, start, bytes| Run {
+            epoch: Epoch(epoch),
+            start,
+            end: start + bytes,
+            parent: Epoch(epoch - 1),
+        };
+        let standing = |runs| Standing {
+            runs,
+            ..Standing::default()
+        };
+        let first = run(1, Position::START, 1000);
+        let opened = standing(vec![first, run(2, first.end, Record::EMPTY_BYTES)]);
+        let deposed = standing(vec![run(1, Position::START, 2000)]);
+        let mut heard = Heard::from_iter((0..).map(NodeId).zip([opened.clone(), opened, deposed]));
+        let claim = Assignment {
+            epoch: Epoch(3),
+            published_epoch: Epoch(1),
+            placement_number: 2,
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let latest = Seen {
+            claimed: Epoch(2),
+            published: Epoch(2),
+            placement_number: 1,
+            copies: [4, 1, 2].map(NodeId).into(),
+        };
+        let tally = Tally {
+            votes: 5,
+            latest,
+            ..Tally::default()
+        };
+        let reason = |heard: &Heard| {
+            Some(
+                judge_with_votes(&claim, NotedCommit::default(), heard, &tally)
+                    .err()?
+                    .reason,
+            )
+        };
+        assert_eq!(reason(&heard), None);
+        heard.insert(NodeId(1), Standing::default());
+        assert_eq!(reason(&heard), Some(WaitReason::LaterCopies));
+    }
 }
