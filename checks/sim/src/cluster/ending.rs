@@ -341,6 +341,7 @@ impl Cluster {
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
+        self.run_for(self.swarm.zeroing_time().mul_f64(1.25));
         // The active takes one tick when the leases have ended, even if there is no upload.
         // That may cut the only quiet stretch in two, and then the rest must follow it.
         let deadline = self.now + RECOVERY_TIMEOUT;

@@ -14,6 +14,7 @@ use crate::chance::{Random, chance, spread};
 
 /// The smallest ring whose records can hold a whole piece of a long message.
 const RING_FOR_PIECES: u64 = 4 * MIN_LOG_BYTES;
+const SHORT_LOG_LIFE: Duration = Duration::from_secs(3);
 
 pub(super) struct Swarm {
     pub config: Config,
@@ -207,8 +208,19 @@ impl Swarm {
     }
 
     pub fn with_short_lived_log(mut self) -> Self {
-        self.config.old_log_after = Duration::from_secs(3);
+        self.config.old_log_after = SHORT_LOG_LIFE;
         self
+    }
+
+    /// How long the last log takes to grow old, and a whole ring to be zeroed, if a run lasts that long.
+    pub fn zeroing_time(&self) -> Duration {
+        const BYTES_A_SECOND: u64 = 1 << 20;
+        match self.config.old_log_after == SHORT_LOG_LIFE {
+            true => {
+                2 * SHORT_LOG_LIFE + Duration::from_secs(self.config.log_bytes / BYTES_A_SECOND)
+            }
+            false => Duration::ZERO,
+        }
     }
 
     pub fn places(&self) -> &'static [Place] {
