@@ -288,9 +288,9 @@ mod tests {
 
     #[test]
     fn one_change_that_took_effect_is_found_among_two_dozen_in_doubt() {
-        let entry = |second, place, deed, told: Option<Told>| Entry {
+        let entry = |second: u64, place, deed, told: Option<Told>| Entry {
             errand: second,
-            timeline: Epoch(told.is_some().into()),
+            timeline: Epoch((second >= 30).into()),
             place,
             selected: None,
             deed,
@@ -301,7 +301,7 @@ mod tests {
         };
         let append = |number| {
             let (mail, marks) = (Mail { number, bytes: 1 }, Marks(Flags::DELETED));
-            let place = if number == 1 {
+            let place = if number == 2 {
                 Place::Archive
             } else {
                 Place::Inbox
@@ -317,7 +317,8 @@ mod tests {
                 Some(Told::Opened { uids, uid_next }),
             )
         };
-        let mut entries = Vec::from_iter((0..24).map(append));
+        let mut entries = vec![entry(0, Place::Archive, Deed::Create, Some(Told::Done))];
+        entries.extend((1..=24).map(append));
         entries.extend([
             open(30, Place::Inbox, vec![]),
             open(31, Place::Archive, vec![1]),
