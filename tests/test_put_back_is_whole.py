@@ -79,6 +79,15 @@ class PutBack(SetAsideCase):
         self.succeed("database put-back", 0)
         self.assertEqual(self.mail_in("Work"), [copied, saved])
 
+    def test_a_second_run_does_not_return_the_deleted_original_of_a_lost_copy(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        doubled = self.deliver(ANN, "doubled")
+        self.lose_and_force(lambda: self.do("SELECT INBOX", "UID COPY 1 INBOX"))
+        self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        for _ in range(2):
+            self.assertIn("1 left out as deleted", self.succeed("database put-back", 0))
+            self.assertEqual(self.mail_in("INBOX"), [doubled])
+
     def assert_undecided(self, count: int, folder: str) -> None:
         """Nothing is put into that folder, and the command asks."""
         done = self.cluster.command("database put-back", 0, "--accept-differences")

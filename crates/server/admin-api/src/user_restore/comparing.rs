@@ -145,6 +145,22 @@ pub(super) fn is_in(other: &Inventory, message: &Message) -> bool {
 
 /// By folder, then by UID. `homes` has the present id of the folder into which each old one is restored.
 pub(super) async fn find_gone<'i>(
+    then: (&mut Reader<'_>, &'i Inventory),
+    now: (&mut Reader<'_>, &Inventory),
+    homes: &BTreeMap<u32, u32>,
+) -> Result<Vec<&'i Message>, ApiError> {
+    let displaced = displaced(then.1, now.1);
+    find_gone_among(displaced, then, now, homes).await
+}
+
+/// The old messages that are not in their old places.
+pub(super) fn displaced<'i>(old: &'i Inventory, present: &Inventory) -> Vec<&'i Message> {
+    Vec::from_iter(old.messages.values().filter(|it| !is_in(present, it)))
+}
+
+/// Of equal messages in one folder, the first in `displaced` is the first to count as put back there.
+pub(super) async fn find_gone_among<'i>(
+    displaced: Vec<&'i Message>,
     (then, old): (&mut Reader<'_>, &'i Inventory),
     (now, present): (&mut Reader<'_>, &Inventory),
     homes: &BTreeMap<u32, u32>,
@@ -155,7 +171,7 @@ pub(super) async fn find_gone<'i>(
     }
     // How many new messages have each date and content, by folder.
     let (mut twins, mut away) = (BTreeMap::<_, BTreeMap<u32, u32>>::new(), Vec::new());
-    for message in old.messages.values().filter(|it| !is_in(present, it)) {
+    for message in displaced {
         let Some(unread) = new.get_mut(&outline(message)) else {
             away.push((message, None));
             continue;
@@ -182,6 +198,7 @@ pub(super) async fn find_gone<'i>(
             away.push((message, Some(key)));
         }
     }
+    away.sort_by_key(|(it, _)| (it.folder.0, it.uid));
     away.retain(|(_, key)| {
         let anywhere = key.and_then(|it| twins.get_mut(&it));
         !claim(anywhere.and_then(|it| it.values_mut().find(|count| **count > 0)))

@@ -18,7 +18,7 @@ use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::comparing::{find_gone, inventories};
+use super::comparing::{displaced, find_gone_among, inventories};
 use super::fenced::Fenced;
 use super::folders::{
     create_folder, find_again, homes, newly_expiring, those_with_mail_first, uses_of,
@@ -277,18 +277,24 @@ async fn put_back_account(
         find_again(it, &old, &present, is_common).filter(|_| !is_made_anew)
     };
     let homes = homes(&old, &present, as_it_is_now);
-    let mut gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
-    if !order.with_deleted && !is_made_anew {
-        let (old, present, parting, homes) = (&old, &present, &parting, &homes);
-        let sides = Sides {
-            old,
-            present,
-            parting,
-            homes,
-        };
-        let mut verdicts = deleted::judge(&mut then, &sides, &gone).await?.into_iter();
-        gone.retain(|_| verdicts.next().is_some_and(|it| report.takes(order, it)));
-    }
+    let mut missing = displaced(&old, &present);
+    let sides = Sides {
+        old: &old,
+        present: &present,
+        parting: &parting,
+        homes: &homes,
+    };
+    let verdicts = match order.with_deleted || is_made_anew {
+        true => None,
+        false => Some(deleted::judge(&mut then, &sides, &missing).await?),
+    };
+    let verdict =
+        |it: &Message| (verdicts.as_ref()).map_or(Verdict::Lost, |all| all[&(it.folder.0, it.uid)]);
+    // What an earlier run has put back must not stand for a message that it left out.
+    missing.sort_by_key(|it| verdict(it));
+    let mut gone =
+        find_gone_among(missing, (&mut then, &old), (&mut now, &present), &homes).await?;
+    gone.retain(|it| report.takes(order, verdict(it)));
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));

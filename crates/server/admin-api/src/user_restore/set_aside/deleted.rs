@@ -19,11 +19,11 @@ use crate::user_restore::comparing::outline;
 use crate::user_restore::folders::expiring;
 use crate::user_restore::reader::{Inventory, Message, Places, Reader, unexpected};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
     Lost,
-    Deleted,
     Undecided,
+    Deleted,
 }
 
 /// The kinds of places from which the copy may have moved a message that the database has removed since.
@@ -33,12 +33,12 @@ struct Origins {
     trash_or_junk: bool,
 }
 
-/// One verdict for each of `gone`.
+/// By folder and UID.
 pub(super) async fn judge(
     then: &mut Reader<'_>,
     sides: &Sides<'_>,
     gone: &[&Message],
-) -> Result<Vec<Verdict>, ApiError> {
+) -> Result<BTreeMap<(u32, Uid), Verdict>, ApiError> {
     let (old, parting) = (sides.old, sides.parting);
     let is_shared = |it: &Message| parting.has_save_dates && parting.was_shared(it);
     let unshared = Vec::from_iter(gone.iter().copied().filter(|it| !is_shared(it)));
@@ -77,7 +77,10 @@ pub(super) async fn judge(
             (true, true) => Verdict::Undecided,
         }
     };
-    Ok(gone.iter().map(verdict).collect())
+    Ok(gone
+        .iter()
+        .map(|it| ((it.folder.0, it.uid), verdict(it)))
+        .collect())
 }
 
 /// For each of `messages` that was stored before the parting, in how many places the copy has it.
