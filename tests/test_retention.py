@@ -119,6 +119,18 @@ class LostPage(Retaining, ClusterCase):
         self.assert_refused("legal hold", "user delete", ANN)
         self.run_ok("hold release", ANN)
 
+    def test_an_export_fails_if_a_file_cannot_hold_its_date(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.run_ok("hold place", ANN)
+        session = self.cluster.living().imap(ANN)
+        session.ok(r'APPEND INBOX (\Deleted) "01-Jan-1601 00:00:00 +0000"', b"Subject: old\r\n\r\n")
+        for command in ("SELECT INBOX", "EXPUNGE"):
+            session.ok(command)
+        done = self.cluster.command("hold export", ANN, self.folder / "kept")
+        [file] = self.folder.glob("kept/cur/*")
+        is_changed = file.stat().st_mtime != -11_644_473_600
+        self.assertEqual((done.returncode, "the dates of 1" in done.stdout), (int(is_changed), is_changed), done)
+
 
 class Forced(Retaining, SetAsideCase):
     def test_a_hold_that_was_undone_is_named_and_its_mail_returns_only_to_a_hold(self):

@@ -100,7 +100,9 @@ pub fn add_to_inbox(draft: &Draft, unsent: &Unsent) -> Result<()> {
         u128::from_be_bytes(id.0)
     );
     let path = draft.path.join("new").join(name);
-    write_message(&path, content, seconds).map_err(Error::file(&path))
+    write_message(&path, content, seconds)
+        .map(drop)
+        .map_err(Error::file(&path))
 }
 
 async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Result<Outcome> {
@@ -158,11 +160,18 @@ async fn write_folder(
         cur: path.join("cur"),
         keywords: Arc::new(commonest_keywords(&listing, folder, outcome)),
         validity: listing.uid_validity.0,
+        misdated: 0,
         uid_list: format!("3 V{} N{}\n", listing.uid_validity.0, uid_next.0),
     };
     let missing = pump(source, &listing.messages, &mut sink, progress).await?;
     if !missing.is_empty() {
         check_expunged(&source.list(folder).await?, &missing)?;
+    }
+    if let count @ 1.. = sink.misdated {
+        outcome.left_out.insert(Omitted::Content.of(format!(
+            "in folder {:?} the dates of {count} messages, which the file system cannot hold",
+            folder.name
+        )));
     }
     outcome.copied += (listing.messages.len() - missing.len()) as u64;
     outcome.copied_bytes += listed_bytes(&listing.messages) - listed_bytes(&missing);
@@ -225,13 +234,14 @@ struct Files {
     keywords: Arc<Keywords>,
     validity: u32,
     uid_list: String,
+    misdated: u64,
 }
 
 impl Sink for Files {
     async fn write(&mut self, batch: Vec<Mail>) -> Result<()> {
         let (cur, keywords, validity) = (self.cur.clone(), self.keywords.clone(), self.validity);
         let write = move || {
-            let mut lines = String::new();
+            let (mut lines, mut misdated) = (String::new(), 0);
             for Mail { summary, content } in batch {
                 let (uid, seconds) = (summary.uid.0, summary.date.unix_seconds);
                 let [stored, served] = [content.len(), with_crlf(content.clone()).len()];
@@ -240,17 +250,22 @@ impl Sink for Files {
                     seconds.max(0)
                 );
                 let path = cur.join(format!("{base}:2,{}", keywords.letters_of(&summary.flags)));
-                write_message(&path, &content, seconds).map_err(Error::file(path))?;
+                let has_date =
+                    write_message(&path, &content, seconds).map_err(Error::file(path))?;
+                misdated += u64::from(!has_date);
                 _ = writeln!(lines, "{uid} :{base}");
             }
-            Result::Ok(lines)
+            Result::Ok((lines, misdated))
         };
-        self.uid_list += &off_thread(write).await?;
+        let (lines, misdated) = off_thread(write).await?;
+        self.uid_list += &lines;
+        self.misdated += misdated;
         Ok(())
     }
 }
 
-fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<()> {
+/// Returns whether the file has got that date.
+fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<bool> {
     let mut file = File::create_new(path)?;
     file.write_all(content)?;
     let distance = Duration::from_secs(unix_seconds.unsigned_abs());
@@ -258,7 +273,8 @@ fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<(
         true => SystemTime::UNIX_EPOCH.checked_sub(distance),
         false => SystemTime::UNIX_EPOCH.checked_add(distance),
     };
-    file.set_modified(date.unwrap_or(SystemTime::UNIX_EPOCH))
+    file.set_modified(date.unwrap_or(SystemTime::UNIX_EPOCH))?;
+    Ok(Some(file.metadata()?.modified()?) == date)
 }
 
 fn put(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
