@@ -52,6 +52,15 @@ class TwoSources(AccountSteps, ClusterCase):
         self.migrate_afresh(self.source("other", {5: 20}, 6))
         self.assertGreater(self.validity(ANN), VALIDITY)
 
+    def test_a_message_with_the_same_uid_date_and_size_is_told_apart_by_its_header(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        self.migrate_afresh(self.source("first", {1: 3}, 2))
+        other, file = self.source("other", {1: 3}, 2), self.folder / "other/cur/1.source:2,"
+        file.write_bytes(b"Subject: new\r\n\r\n")
+        os.utime(file, (VALIDITY, VALIDITY))
+        self.migrate_afresh(other)
+        self.assertGreater(self.validity(ANN), VALIDITY)
+
     def test_a_source_that_lacks_the_sampled_mail_keeps_its_value_only_on_the_operators_word(self) -> None:
         self.start(databases=1, users=1).wait_healthy()
         self.migrate_afresh(self.source("first", {1: 10, 2: 11, 3: 12}, 4))

@@ -18,6 +18,6 @@ for folders that share a value, and for a folder that its user had deleted. Now 
 A value is kept only with a reason: the message under the highest UID is the same, or no unknown mail lies or can come below it. All else gets a fresh value, unless `--never-served` is given.
 
 That costs a rehearsed migration the option, if a folder's newest message has gone at the source since, or the account has over 48 folders with mail.
-Two sources still pass for one if that message has the same UID, size and second of arrival in both.
+The hash now covers a message's first 4 KiB too, which have the trace of its delivery.
 
 **Tests.** `test_migrating_again`.

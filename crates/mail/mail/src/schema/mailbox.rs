@@ -212,7 +212,7 @@ record! {
     #[derive(Clone, Copy, PartialEq)]
     struct SourceSample {
         1 => validity: UidValidity,
-        /// The UIDs of the first and the last message, each with a hash of its date and size.
+        /// The UIDs of the first and the last message, each with a hash of its start, date and size.
         2 => first: (Uid, u32),
         3 => last: (Uid, u32),
         /// A hash of the folder's name.

@@ -18,12 +18,15 @@ use crate::account::former;
 use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
+use crate::message::stored;
 use crate::schema::{FolderState, Origin, Past, SourceSample, Spent, level};
 use crate::{Uid, UidValidity};
 
 const SAMPLES_LEVEL: u64 = 5;
 /// For one account, beside that of INBOX. It keeps the record small.
 const MAX_SAMPLES: usize = 48;
+/// The start of a message has the trace of its delivery.
+const HASHED_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
@@ -189,10 +192,22 @@ impl Transfer<'_, '_> {
         folder: &FolderState,
         uid: Uid,
     ) -> Result<Option<u32>> {
-        Ok(self.find(pages, folder, uid)?.map(|it| {
-            XxHash3_64::oneshot(
-                &[it.date.unix_seconds.to_be_bytes(), it.bytes.to_be_bytes()].concat(),
-            ) as u32
-        }))
+        let Some(entry) = self.find(pages, folder, uid)? else {
+            return Ok(None);
+        };
+        let packed = stored::content(
+            pages,
+            self.mailbox.tree()?,
+            &entry,
+            0..HASHED_BYTES,
+            HASHED_BYTES,
+        )?;
+        let mut text = packed.unpack_from(0).unwrap_or_default();
+        text.truncate(HASHED_BYTES as usize);
+        // A server and its Maildir can differ in NUL and 8-bit bytes.
+        text.retain(u8::is_ascii_graphic);
+        text.extend(entry.date.unix_seconds.to_be_bytes());
+        text.extend(entry.bytes.to_be_bytes());
+        Ok(Some(XxHash3_64::oneshot(&text) as u32))
     }
 }
