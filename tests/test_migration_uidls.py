@@ -5,7 +5,7 @@ import unittest
 
 import test_migration_reports
 from harness import mail
-from harness.cluster import address
+from harness.cluster import PASSWORD, address
 from harness.pop3 import Pop3, dovecot_with_pop3
 from test_migration_reports import MAILDIR, USER
 
@@ -87,6 +87,30 @@ class Uidls(test_migration_reports.Moving):
 
     def test_mail_with_the_usual_keyword_is_withheld_without_asking_pop3(self):
         self.assert_is_withheld_without_asking_pop3("$POP3Deleted")
+
+    def test_mail_stays_withheld_under_a_new_uidvalidity(self):
+        self.assert_is_withheld_without_asking_pop3("$POP3Deleted")
+        name, [before] = "used@example.test", uidls(self.node.entry["pop3"])
+        self.cluster.command("user export", USER, self.folder / "out").check_returncode()
+        for command in (
+            ("user add", name, "--password", PASSWORD),
+            ("migrate", name, "--from", f"maildir:{self.folder / 'out'}"),
+            ("user delete", name, "--yes"),
+            ("user rename", USER, name),
+        ):
+            self.cluster.command(*command).check_returncode()
+        after = uidls(self.node.entry["pop3"], name)
+        self.assertEqual([(it[:8], it == before) for it in after], [(before[:8], False)])
+
+    def test_other_mail_that_gets_a_withheld_uid_is_offered(self):
+        for validity, keyword, count in ((7, "$POP3Deleted", 0), (8, "Work", 1)):
+            maildir = self.folder / str(validity)
+            (maildir / "cur").mkdir(parents=True)
+            (maildir / "cur/17.old:2,a").write_bytes(mail.message(keyword))
+            (maildir / "dovecot-keywords").write_text(f"0 {keyword}\n")
+            (maildir / "dovecot-uidlist").write_text(f"3 V{validity} N2\n1 :17.old\n")
+            self.assertEqual(self.migrate(maildir, "--replace", "--allow-deletions")[0], 0)
+            self.assertEqual(len(uidls(self.node.entry["pop3"])), count)
 
     @unittest.expectedFailure
     def test_mail_with_any_keyword_is_withheld_without_asking_pop3(self):

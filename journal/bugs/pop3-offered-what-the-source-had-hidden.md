@@ -15,6 +15,8 @@ An export keeps the marks in `candor-pop3-withheld`.
 **The second fix.** If POP3 lists only some of the messages with one header, the pass reads those whole, with TOP, and compares them. Before, the first took the name, and both were offered.
 Without `--uidls-from`, mail with `$POP3Deleted` is withheld, which is the keyword that Dovecot's manual suggests.
 
+The tester of mail apps then found that the marks ended with INBOX's UIDVALIDITY, as at a rename or a restore. Now only the names do, and a transfer that gives the UIDs to other mail deletes the list.
+
 **What no design can do.** Take two sources with the same files, in which one message has the keyword `Popped`. One has `pop3_deleted_flag = Popped` in its config, and the other has not.
 IMAP and the Maildir show the same bytes for both, and their POP3 servers differ. So a pass that may not ask POP3 is wrong for one of them. It offers the message, which loses nothing.
 

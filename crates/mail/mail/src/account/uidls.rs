@@ -42,4 +42,9 @@ impl Mailbox<'_> {
             false => records::put(pages, tree, &keys::uidls(part), uidls),
         }
     }
+
+    /// Readers stop at the first part that is missing.
+    pub fn forget_uidls(&self, pages: &mut dyn WritePages) -> Result<()> {
+        records::delete(pages, self.tree()?, &keys::uidls(0))
+    }
 }

@@ -198,6 +198,9 @@ impl Transfer<'_, '_> {
             listing.end_sessions();
             directory::put(pages, self.address, &listing)?;
             if validity != crate::folder::validity::original(&before) {
+                if before.id == self.mailbox.inbox {
+                    self.mailbox.forget_uidls(pages)?;
+                }
                 folder.id = self.mailbox.renew_folder_id(pages, &name)?;
             }
         }

@@ -42,19 +42,20 @@ pub fn encode(validity: UidValidity, kept: &Kept) -> Vec<Bytes> {
     parts.chain([Bytes::new()]).collect()
 }
 
-/// Under another UIDVALIDITY the UIDs may mean other mail, so it has no names. `None` if it makes no sense.
+/// Under another UIDVALIDITY it has no names, but the same mail is withheld: a transfer that gives
+/// the UIDs to other mail deletes the list. `None` if it makes no sense.
 pub fn decode(validity: UidValidity, part: &[u8]) -> Option<Kept> {
     let mut lines = str::from_utf8(part).ok()?.lines();
-    if lines.next()?.strip_prefix("1 ")?.parse::<u32>().ok()? != validity.0 {
-        return Some(Kept::new());
-    }
+    let has_names = lines.next()?.strip_prefix("1 ")?.parse::<u32>().ok()? == validity.0;
     let entry = |line: &str| {
         let (uid, name) = line
             .split_once(' ')
             .filter(|it| is_name(it.1) || it.1 == WITHHELD)?;
         Some((Uid(uid.parse().ok()?), name.into()))
     };
-    lines.map(entry).collect()
+    let mut kept = lines.map(entry).collect::<Option<Kept>>()?;
+    kept.retain(|_, name| has_names || **name == *WITHHELD);
+    Some(kept)
 }
 
 #[cfg(test)]

@@ -26,7 +26,12 @@ pub async fn bring_uidls(
         Result::Ok((list_of_inbox(&root)?, root.read(WITHHELD_LIST)?))
     };
     let (text, withheld) = off_thread(read).await?;
-    let mut kept = parse_uidls(&text.unwrap_or_default());
+    let text = text.unwrap_or_default();
+    // Another server may have renumbered the Maildir since the export.
+    let first_line = UidList::parse(&text).map(|it| format!("1 {}\n", it.validity.0));
+    let withheld =
+        withheld.filter(|list| first_line.is_ok_and(|it| list.starts_with(it.as_bytes())));
+    let mut kept = parse_uidls(&text);
     if kept.is_empty() {
         return Ok(None);
     }
