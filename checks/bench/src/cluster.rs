@@ -108,7 +108,7 @@ pub struct Site {
     /// Where to put the cluster, which is deleted afterwards [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// The first of 20 ports
+    /// The first of 25 ports
     #[arg(long, default_value_t = 12300, value_parser = clap::value_parser!(u16).range(1..65_500))]
     pub base_port: u16,
     /// The server's program [default: `candor`, beside this one]

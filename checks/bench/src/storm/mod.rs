@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::bottleneck::Bottleneck;
 use crate::cluster::{Cluster, Site, allow_many_connections};
+use crate::load::UserId;
 use report::Run;
 use traffic::Traffic;
 use watch::Watch;
@@ -33,7 +34,7 @@ const PRELOADED_MESSAGES: u32 = 4400;
 const CAP_BYTES_A_SECOND: f64 = 40e6;
 const CAP_BUFFER: Duration = Duration::from_millis(250);
 /// The ports after those of `candor dev`.
-const PROXY_PORT_OFFSET: u16 = 16;
+const PROXY_PORT_OFFSET: u16 = 22;
 /// Lets the disk finish with a bulk load, so that a measured phase is not blamed for it.
 const SETTLE: Duration = Duration::from_secs(2);
 const QUIET: Duration = Duration::from_secs(10);
@@ -88,6 +89,12 @@ fn active_for(database: u32) -> u32 {
         true => VICTIM,
         false => SOURCE,
     }
+}
+
+/// Such a user gets no mail once the load has begun, so none of that mailbox's pages is lost.
+/// The databases take turns among the users, and each gets a quarter of its own.
+fn is_bystander(user: UserId) -> bool {
+    user.0 / DATABASES as usize % 4 == 1
 }
 
 /// Prints the report, and returns whether every limit was met.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::watch::Lag;
-use super::{STORM_DATABASES, Variant};
+use super::{STORM_DATABASES, Variant, is_bystander};
 use crate::admin::{CopyStatus, Status, Verified};
 use crate::load::{Latencies, Operation, Sample};
 
@@ -15,6 +15,7 @@ const AFFECTED_LIMIT_MS: f64 = 2000.0;
 /// Other operations may take twice their quiet p99, or this if it is more.
 const OTHER_LIMIT_MS: f64 = 50.0;
 const LAG_LIMIT_MS: u64 = 1000;
+const ONSET: Duration = Duration::from_secs(2);
 const ROW: Duration = Duration::from_millis(500);
 
 pub(super) struct Run {
@@ -44,7 +45,10 @@ pub(super) struct Run {
 enum Class {
     /// Of mail that the fault swallowed. In doubt a read is `OtherRead`, which has the lower limit.
     AffectedRead,
+    /// Of older mail, in a mailbox whose index may be lost too.
     OtherRead,
+    /// In a database that lost pages, of a mailbox that lost none.
+    BystanderRead,
     Delivery,
     /// In the databases that lost nothing, whose active copies are on the source's node.
     ReadElsewhere,
@@ -73,6 +77,7 @@ impl Run {
             let is_lost = sample.outcome.iter().any(|id| swallowed.contains(id));
             match (sample.operation, is_here) {
                 (Operation::Open, true) if is_lost => Class::AffectedRead,
+                (Operation::Open, true) if is_bystander(sample.user) => Class::BystanderRead,
                 (Operation::Open, true) => Class::OtherRead,
                 (Operation::Open, false) => Class::ReadElsewhere,
                 (Operation::Deliver, true) => Class::Delivery,
@@ -124,6 +129,12 @@ impl Run {
             line("affected reads", Class::AffectedRead, &self.storm),
             line("  ahead of repair", Class::AffectedRead, &self.early()),
             line("other reads", Class::OtherRead, &self.storm),
+            line("bystanders' reads", Class::BystanderRead, &self.storm),
+            line(
+                "  in the first 2 s",
+                Class::BystanderRead,
+                &(self.storm.start..self.storm.start + ONSET),
+            ),
             line("deliveries", Class::Delivery, &self.storm),
             line("reads elsewhere", Class::ReadElsewhere, &self.storm),
             line(

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::{STORM_DATABASES, USERS, VICTIM, active_for};
+use super::{STORM_DATABASES, USERS, VICTIM, active_for, is_bystander};
 use crate::cluster::{Cluster, PASSWORD, user_address};
 use crate::load::{Arrivals, Load, User, UserId, Zipf};
 
@@ -46,6 +46,10 @@ fn users() -> impl Iterator<Item = UserId> {
     (0..USERS).map(UserId)
 }
 
+fn recipients() -> impl Iterator<Item = UserId> {
+    users().filter(|&user| !is_bystander(user))
+}
+
 impl Traffic {
     pub async fn new(cluster: &Cluster, seed: u64) -> anyhow::Result<Self> {
         let mut found = Vec::new();
@@ -71,7 +75,7 @@ impl Traffic {
         Ok(Self {
             load: Load::new(Corpus { seed }, accounts.collect()),
             everyone: Zipf::new(users()),
-            victims: Zipf::new(users().filter(is_victim)),
+            victims: Zipf::new(recipients().filter(is_victim)),
             doomed: Arc::default(),
             databases,
             seed,
@@ -119,9 +123,9 @@ impl Traffic {
     }
 
     pub fn start_everyday_load(&self) -> [Arrivals; 2] {
-        let (load, everyone) = (self.load.clone(), self.everyone.clone());
+        let (load, recipients) = (self.load.clone(), Zipf::new(recipients()));
         let deliveries = Arrivals::start(DELIVERIES_A_SECOND, self.seed ^ 1, move |random, at| {
-            let (load, user) = (load.clone(), everyone.choose(random));
+            let (load, user) = (load.clone(), recipients.choose(random));
             async move { load.deliver(user, at).await }
         });
         let (load, everyone) = (self.load.clone(), self.everyone.clone());
