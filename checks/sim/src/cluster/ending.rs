@@ -338,6 +338,7 @@ impl Cluster {
             scrub_every: Duration::MAX,
             ..RepairSettings::default()
         });
+        self.await_scrubbers();
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
@@ -376,6 +377,24 @@ impl Cluster {
     pub(super) fn stir(&mut self, is_for_leases: bool) {
         self.stirred_before_lease_tick = is_for_leases.then_some(self.stirred_at);
         self.stirred_at = self.now;
+    }
+
+    /// A large database's pass takes longer than any recovery may.
+    fn await_scrubbers(&mut self) {
+        let began = self.now;
+        for node in NODES {
+            while self.replica(node).store().bookmark() > PageId(0) {
+                let bytes = PageId(self.replica(node).store().page_count()).offset();
+                let seconds = bytes / RepairSettings::default().scrub_bytes_a_second;
+                let deadline = began + Duration::from_secs(seconds).mul_f64(1.25) + STRAGGLERS;
+                assert!(
+                    self.now < deadline,
+                    "hang: a pass of the scrubber never ends {}",
+                    self.describe()
+                );
+                self.run_for(LOOK_EVERY);
+            }
+        }
     }
 
     /// An upload that was given up is freed when its lease ends, and that is the last change.

@@ -98,6 +98,9 @@ impl Cluster {
         };
         if self.run_until(Duration::from_secs(1), is_unfinished)
             && !self.run_until(ORDER_AGAIN_AFTER, |it| !is_unfinished(it))
+            // No loss is shown while a copy awaits the first answers to its claim.
+            && self.run_until(ORDER_AGAIN_AFTER, |it| it.loss().is_some())
+            && is_unfinished(self)
             && let Some(loss) = self.loss()
             // It gives up nothing that the first order kept.
             && (loss.kept_epoch, loss.kept) >= (last.kept_epoch, last.kept)
