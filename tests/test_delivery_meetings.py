@@ -87,6 +87,7 @@ class Deliveries(test_sieve.SieveCase):
     def test_an_account_rejects_mail_of_which_the_site_keeps_a_copy(self):
         self.begin('require "reject"; reject "no";', site='require "mailbox"; fileinto :copy :create "Journal";')
         self.assertEqual((self.replies([USER], letter(1)), self.stored()), ([550], [("Journal", "1", "")]))
+        wait_until(lambda: "Journal" in self.cluster.command("user history", USER).stdout, "the copy's event", 15)
 
     def test_rejected_mail_is_not_kept_for_want_of_the_sites_folder(self):
         self.begin('require "reject"; reject "no";', site='fileinto :copy "Missing";')

@@ -43,6 +43,18 @@ class Replacement(Fleet, FaultCase):
     def node_ids(self, node):
         return [it["id"] for it in node.status()["nodes"] if it["up"]]
 
+    def test_the_others_learn_that_an_added_nodes_config_has_another_rack(self):
+        new, config = self.add("rack3"), self.cluster.dir / "node4/config.toml"
+
+        def rack_of_new():
+            return {it["id"]: it["rack"] for it in self.cluster.nodes[0].admin("GET", "/v1/fleet")["nodes"]}[4]
+
+        for old, rack in (("rack3", "rack2"), ("rack2", "rack3")):
+            new.kill()
+            config.write_text(f'rack = "{rack}"'.join(config.read_text().rsplit(f'rack = "{old}"', 1)))
+            new.start()
+            wait_until(lambda rack=rack: rack_of_new() == rack, "the new rack")
+
     def test_a_dead_server_is_replaced_under_load_and_a_wiped_coordinator_forgets_neither(self):
         first, second, dead = self.cluster.nodes
         self.strike(dead, dead.kill)

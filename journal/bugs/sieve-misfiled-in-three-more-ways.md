@@ -9,3 +9,6 @@
 | Mail that two addresses rejected was kept, if the site's folder was missing | One made the copy for the other | [They take turns](missing-folder-cost-another-address-its-filing.md) | `test_mail_that_two_addresses_reject_is_not_kept_for_want_of_the_sites_folder` |
 
 **Cost.** None.
+
+The same tester saw a rejected delivery's event deny the site's copy. It now names it: `test_an_account_rejects_mail_of_which_the_site_keeps_a_copy`.
+Taking turns also ended two more of its finds: a bounce near the quota, and two fallback copies in INBOX.

@@ -72,7 +72,7 @@ pub struct StopVerdict {
 type Answer<T> = Result<Json<T>, ApiError>;
 
 pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
-    let orders = admin.coordinator.orders().await?;
+    let orders = standing_orders(&admin).await?;
     // Else a node that got its copies by moves would pass for drained.
     let (host, databases) = (admin.host(), admin.all_databases().await?);
     let has_records = async {
@@ -128,6 +128,13 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
         queued: plan.begin.len() + plan.queued.len(),
         blocked: blocked.collect(),
     }))
+}
+
+/// With those that a restored coordinator has forgotten, and is about to be told again.
+pub(super) async fn standing_orders(admin: &Admin) -> Result<Orders, ApiError> {
+    let mut orders = admin.coordinator.orders().await?;
+    orders.recall(&admin.overseer.membership());
+    Ok(orders)
 }
 
 pub(super) async fn give_order(

@@ -15,6 +15,9 @@ use crate::PublicLinkKey;
 pub struct Membership {
     pub added: BTreeMap<NodeId, Member>,
     pub removed: BTreeSet<NodeId>,
+    /// Level 5. How often an added node's own config has changed its rack, and the latest.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub later_racks: BTreeMap<NodeId, (u64, Option<String>)>,
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub token_hashes: BTreeSet<TokenHash>,
@@ -183,7 +186,17 @@ impl Membership {
         }
         has_later_order |= keep_highest(&mut self.credential_serials, &other.credential_serials);
         has_later_order |= keep_highest(&mut self.serials_in_use, &other.serials_in_use);
+        has_later_order |= keep_highest(&mut self.later_racks, &other.later_racks);
         has_later_order || has_higher_source || before != size(self)
+    }
+
+    /// In its latest rack.
+    pub fn added_member(&self, node: NodeId) -> Option<Member> {
+        let mut member = self.added.get(&node)?.clone();
+        if let Some((_, rack)) = self.later_racks.get(&node) {
+            member.rack.clone_from(rack);
+        }
+        Some(member)
     }
 
     /// Whether the node has since run with a token and key from a later `node add`.
@@ -226,14 +239,14 @@ impl Membership {
 }
 
 /// Returns whether `own` has changed.
-fn keep_highest<Key: Ord + Clone>(
-    own: &mut BTreeMap<Key, u32>,
-    other: &BTreeMap<Key, u32>,
+fn keep_highest<Key: Ord + Clone, Value: Ord + Clone>(
+    own: &mut BTreeMap<Key, Value>,
+    other: &BTreeMap<Key, Value>,
 ) -> bool {
     let mut has_changed = false;
     for (key, value) in other {
         if own.get(key) < Some(value) {
-            own.insert(key.clone(), *value);
+            own.insert(key.clone(), value.clone());
             has_changed = true;
         }
     }

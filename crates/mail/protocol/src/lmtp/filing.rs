@@ -80,11 +80,11 @@ pub(super) async fn file<S: MailService>(
     })
     .await;
     let fates = verdicts.into_iter().zip(results).map(|pair| match pair {
-        (Verdict::Reject(line), _) => Fate::Rejected(line),
+        (Verdict::Reject(line), _) => Fate::Rejected(line, Vec::new()),
         (_, Err(refusal)) => Fate::Refused(refusal),
         (Verdict::File(filings, _, mut remarks), Ok(places)) => {
             if let Some(reason) = &remarks.rejection {
-                return Fate::Rejected(rejection(reason));
+                return Fate::Rejected(rejection(reason), places);
             }
             let wanted = filings.iter().map(|it| &it.folder);
             remarks.has_failed |= !wanted.eq(places.iter().map(|it| &it.folder));

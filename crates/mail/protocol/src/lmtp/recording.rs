@@ -16,8 +16,8 @@ use crate::outcome_of;
 pub(super) enum Fate {
     /// With what the scripts did, if any ran.
     Accepted(Vec<Place>, Option<Remarks>),
-    /// By a script, with the line that says so.
-    Rejected(String),
+    /// By a script, with the line that says so and the copies that the site has kept.
+    Rejected(String, Vec<Place>),
     Refused(Refusal),
     TooBig,
 }
@@ -46,7 +46,7 @@ impl Fate {
                 format!("250 2.0.0 {id} Saved in no folder, as a Sieve script asked")
             }
             Self::Accepted(..) => format!("250 2.0.0 {id} Saved"),
-            Self::Rejected(line) => line.clone(),
+            Self::Rejected(line, _) => line.clone(),
             // It was there at RCPT, and only the next RCPT can tell why it has gone.
             Self::Refused(Refusal::NoSuchAccount) => Reply::TRY_AGAIN.0.into(),
             Self::Refused(refusal) => Reply::from(refusal).0.into(),
@@ -58,7 +58,7 @@ impl Fate {
         let (outcome, reason) = match self {
             Self::Accepted(..) => (Outcome::Ok, None),
             // The script's reason may quote the subject.
-            Self::Rejected(_) => (Outcome::Refused, None),
+            Self::Rejected(..) => (Outcome::Refused, None),
             Self::Refused(refusal) => (outcome_of(refusal), Some(refusal.to_string())),
             Self::TooBig => (Outcome::Refused, Some("the message is too big".into())),
         };
@@ -71,7 +71,7 @@ impl Fate {
         timings::note(Operation::Delivery, outcome, arrival.took);
         let (saved, redirects) = match self {
             Self::Accepted(places, Some(remarks)) => (&places[..], &remarks.redirected_to[..]),
-            Self::Accepted(places, None) => (&places[..], &[][..]),
+            Self::Accepted(places, None) | Self::Rejected(_, places) => (&places[..], &[][..]),
             // A deleted account's events have been erased.
             Self::Refused(Refusal::NoSuchAccount) => return,
             _ => Default::default(),
@@ -101,7 +101,7 @@ impl Fate {
 
     fn verdict(&self, recipient: &Recipient) -> Option<&'static str> {
         Some(match self {
-            Self::Rejected(_) => "reject",
+            Self::Rejected(..) => "reject",
             Self::Accepted(places, Some(remarks)) => match &places[..] {
                 _ if remarks.has_failed => "error",
                 [] if remarks.redirected_to.is_empty() => "discard",

@@ -54,7 +54,7 @@ pub struct Growth {
 }
 
 pub(super) async fn show(State(admin): Shared) -> Result<Json<Growth>, ApiError> {
-    let orders = admin.coordinator.orders().await?;
+    let orders = crate::fleet::standing_orders(&admin).await?;
     admin.overseer.learn(&orders.members);
     let reports = timeout(PROGRESS_TIMEOUT, mover(&admin).reports()).await;
     let reports = reports.ok().and_then(Result::ok);
@@ -171,7 +171,7 @@ fn check_number(admin: &Admin, present: u32, to: u32) -> Result<(), ApiError> {
 }
 
 async fn place(admin: &Admin, count: u32) -> Result<Vec<AddedDatabase>, ApiError> {
-    let orders = admin.coordinator.orders().await?;
+    let orders = crate::fleet::standing_orders(admin).await?;
     let fleet = admin.overseer.observe(orders).await.fleet;
     // Each saves the new list, so that no restore of the coordinator can bring a shorter one back.
     if let Some(node) = fleet.nodes.iter().find(|it| count > 0 && !it.is_up()) {

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Overseer;
 use crate::events::VOUCHING_LEVEL;
 
+const LATER_RACKS_LEVEL: u64 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MEMBERS_READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
@@ -29,7 +30,9 @@ impl Overseer {
 
     /// With those that were removed. The config has the last word on addresses and racks.
     pub fn members(&self) -> BTreeMap<NodeId, Member> {
-        let mut members = self.membership().added;
+        let known = self.membership();
+        let added = (known.added.keys()).filter_map(|&it| Some((it, known.added_member(it)?)));
+        let mut members = BTreeMap::from_iter(added);
         members.extend(self.0.cluster.members.clone());
         members
     }
@@ -166,6 +169,7 @@ impl Overseer {
             () = self.follow_coordinator() => {}
             () = self.keep_in_coordinator() => {}
             () = self.tell_host_of_holds() => {}
+            () = self.announce_rack(roster) => {}
             () = self.end_earlier_credentials(roster) => {}
             () = self.keep_in_folder(folder, roster) => {}
         }
@@ -184,6 +188,35 @@ impl Overseer {
             if let Some(serial @ 1..) = serial {
                 self.learn(&Membership {
                     serials_in_use: [(me, serial)].into(),
+                    ..Membership::default()
+                });
+            }
+            (changes.changed().await).expect("`self` has the sender");
+        }
+    }
+
+    /// No other config need list an added node, so it tells the others the rack in its own. Never ends.
+    async fn announce_rack(&self, roster: &Roster) {
+        roster.await_admission().await;
+        let (me, mut changes) = (self.0.host.me(), self.0.membership.subscribe());
+        let own = self
+            .0
+            .cluster
+            .members
+            .get(&me)
+            .and_then(|it| it.rack.clone());
+        if !self.0.cluster.added.contains(&me) {
+            return std::future::pending().await;
+        }
+        while self.0.host.level() < LATER_RACKS_LEVEL {
+            sleep(RETRY_PAUSE).await;
+        }
+        loop {
+            let known = changes.borrow_and_update().later_racks.get(&me).cloned();
+            if known.as_ref().is_none_or(|it| it.1 != own) {
+                let count = known.map_or(0, |it| it.0.saturating_add(1));
+                self.learn(&Membership {
+                    later_racks: [(me, (count, own.clone()))].into(),
                     ..Membership::default()
                 });
             }

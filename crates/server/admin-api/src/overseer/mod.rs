@@ -72,8 +72,8 @@ impl Overseer {
 
     /// A node without one is its own rack, under a name that no config can give.
     pub fn rack_of(&self, node: NodeId) -> String {
-        let added = &self.0.membership.borrow().added;
-        let member = self.0.cluster.members.get(&node).or(added.get(&node));
+        let added = self.0.membership.borrow().added_member(node);
+        let member = self.0.cluster.members.get(&node).or(added.as_ref());
         (member.and_then(|it| it.rack.clone())).unwrap_or_else(|| format!("node {node}"))
     }
 
