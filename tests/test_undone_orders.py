@@ -73,6 +73,14 @@ class Forced(AccountSteps, SetAsideCase):
         self.assertIn(held, self.order("hold list"))
         self.assertNotIn(gone, self.order("user list"))
 
+    def test_an_account_waits_if_it_gets_a_name_back_that_was_freed(self) -> None:
+        name = "freed@example.test"
+        self.order("user rename", CHANGED, name)
+        self.lose_and_force(lambda: (self.order("user rename", name, CHANGED), self.order("alias delete", name)))
+        self.assertEqual(self.login_result(name), "UNAVAILABLE")
+        self.assertIn(f"rename from {name}", self.order("database confirm-accounts", "--all"))
+        self.assertEqual(self.login_result(name), "CONTACTADMIN")
+
     def test_a_new_password_makes_up_for_an_undone_revocation(self) -> None:
         made = self.cluster.living().admin("POST", f"/v1/users/{REVOKED}/app-passwords", {"name": "phone"})
         self.lose_and_force(lambda: self.order("user app-password revoke", REVOKED, "phone"))

@@ -21,7 +21,7 @@ Tests: `test_orders_in_other_logs`. Each failed before.
 | After a fleet's restore, `confirm-accounts` opened locked-out accounts and named none | Only `candor restore` compared | The node that restores a database runs the same comparison |
 | A restore of an unconfirmed restore, or of the latest state of an older history, let a replaced password in | Earlier histories were never compared, and later ones only with `--at` | All are, with their unconfirmed forcings. One is skipped only if it has not changed since the restored cluster was made, and that was confirmed |
 | An order from before a history's `archive begin` was missed. Of two passwords on both sides of a forcing, neither counted as the later | A log's own changes were counted from its first page set | They are counted from the record at which the two logs parted. If that has been pruned, or the database was added since, each account that differs waits |
-| Beyond 512 orders, confirming opened the accounts | One value in etcd held them all | The rest lie in further values, which only the list and the confirmation read |
+| Beyond 512 orders, confirming opened the accounts | One value in etcd held them all | The rest lie in further values, which only the list and the confirmation read. That takes 64 accounts at a time: one by one, 520 took over a minute on a busy host |
 | With `undone-orders` deleted, everybody got in | No file passed for no order | A restore always writes an entry. Any node that has it gives it to the coordinator, and without one all logins wait |
 | `candor dev` let in a user who was suspended while the archive was away | The order was confirmed after 10 s without the archive | It gets 503. To let logins wait would do so after every restore of a lost cluster, whose archive looks the same |
 
@@ -40,3 +40,5 @@ The tester of the operator's tools found these, with `restore --at`.
 | A suspension did not bind the name that its account got later | Notes were made only for first addresses | The name's own database makes one too |
 
 Tests: `test_restored_lockouts.LaterAccountsAndNames`.
+
+A forcing gave a name back in the same way. Deleting a former name now first leaves a note, and so needs etcd: `test_an_account_waits_if_it_gets_a_name_back_that_was_freed`.

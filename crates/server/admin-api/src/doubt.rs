@@ -1,5 +1,6 @@
 //! The databases that may lack accounts, since a forced activation or a restore.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
@@ -23,6 +24,7 @@ use super::users::LOCKED_HASH;
 use super::{Admin, ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const ACCOUNTS_AT_ONCE: usize = 64;
 
 pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
     \"try again\", and so does each login that an undone order may have locked out. Create the missing accounts, repeat any new password, \
@@ -102,8 +104,11 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
         let has_unknown = !unknown.is_empty();
         found.uncertain.extend(unknown);
         (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
-        for note in undone.all_notes() {
-            let lack = find_lack(&admin, id, &undone, note).await;
+        let (notes, mut lacks) = (Vec::from_iter(undone.all_notes()), Vec::new());
+        for some in notes.chunks(ACCOUNTS_AT_ONCE) {
+            lacks.extend(join_all(some.iter().map(|it| find_lack(&admin, id, &undone, it))).await);
+        }
+        for (note, lack) in notes.into_iter().zip(lacks) {
             if !matches!(lack, Ok(Lack::Nothing)) {
                 let lacks_account = matches!(lack, Ok(Lack::OrderAndAccount));
                 found
@@ -147,9 +152,7 @@ pub(super) async fn confirm(
     admin.repeat_undone_renames(database).await?;
     admin.raise_all_validities(database).await?;
     let undone = host.all_undone_safeguards(database).await?;
-    for note in undone.all_notes() {
-        make_up_for(&admin, database, &undone, note).await?;
-    }
+    make_up_for_all(&admin, database, &undone).await?;
     let forget = |noted: &mut Safeguards| noted.remove(&undone);
     (admin.coordinator.change_safeguards(database, forget)).await?;
     (host.ask_database(database, Operation::Change(Change::ConfirmAccounts))).await?;
@@ -278,6 +281,36 @@ async fn add_locked_account(admin: &Admin, address: Address) -> Result<(), ApiEr
     };
     let create = Change::CreateAccounts(vec![(address.clone(), account)]);
     admin.change(&address, create).await?;
+    Ok(())
+}
+
+/// Accounts share commits. The orders of one account go one by one, since each ends its sessions.
+async fn make_up_for_all(
+    admin: &Admin,
+    database: DatabaseId,
+    undone: &Safeguards,
+) -> Result<(), ApiError> {
+    let mut by_account = BTreeMap::<_, Vec<_>>::new();
+    for note in undone.all_notes() {
+        by_account
+            .entry(note.account.clone())
+            .or_default()
+            .push(note.clone());
+    }
+    let mut oldest_first = Vec::from_iter(by_account.into_values());
+    oldest_first.sort_by_key(|notes| notes[0].commit);
+    for some in oldest_first.chunks(ACCOUNTS_AT_ONCE) {
+        let mut running = Vec::new();
+        for notes in some {
+            running.push(async move {
+                for note in notes {
+                    make_up_for(admin, database, undone, note).await?;
+                }
+                Ok(())
+            });
+        }
+        (join_all(running).await.into_iter()).collect::<Result<(), ApiError>>()?;
+    }
     Ok(())
 }
 

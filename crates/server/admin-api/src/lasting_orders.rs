@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use candor_archive::Ownership;
+use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::{Host, SAFEGUARDS_LEVEL};
 use candor_login::Meaning;
@@ -20,6 +21,34 @@ pub const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
 
 impl Admin {
+    /// Before a former name is freed. A forcing that gives it back would let its next holder into the account.
+    pub(crate) async fn note_given_up_name(
+        &self,
+        account: &Address,
+        name: &Address,
+    ) -> Result<(), ApiError> {
+        let (host, database) = (self.host(), self.host().database_of(account));
+        if host.level() < SAFEGUARDS_LEVEL {
+            return Ok(());
+        }
+        let CommitPoint { epoch, position } = host.present_commit(database).await?;
+        let note = SafeguardNote {
+            account: account.to_string(),
+            safeguard: Safeguard::GivenUpName(name.to_string()),
+            is_lifted: false,
+            commit: (epoch, position),
+            name: None,
+        };
+        let new = Safeguards {
+            notes: vec![note],
+            ..Safeguards::default()
+        };
+        Ok(self
+            .coordinator
+            .change_safeguards(database, |it| it.merge(&new))
+            .await?)
+    }
+
     /// `committed` is absent for a repeat that found nothing left to do.
     pub(crate) async fn make_order_last(
         &self,

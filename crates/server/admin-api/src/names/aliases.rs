@@ -123,6 +123,9 @@ pub(crate) async fn delete(
                 admin
                     .edit_naming(&account, NameEdit::SetName { name, version })
                     .await?;
+                admin
+                    .note_given_up_name(&account.first_address, &address)
+                    .await?;
             }
             alias
         }

@@ -31,7 +31,7 @@ pub enum Safeguard {
     Suspension,
     Deletion,
     LegalHold,
-    /// A restore has given the account this name again, which may be another person's by now.
+    /// The account has given up this name, which may be another person's by now.
     GivenUpName(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
