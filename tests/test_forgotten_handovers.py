@@ -52,6 +52,7 @@ class ForgottenHandovers(ClusterCase):
         for node, disk in zip(sources, disks, strict=True):
             shutil.rmtree(node.data / "db0")
             shutil.copytree(disk / "db0", node.data / "db0")
+            node.forget_saved_commits()
 
         # A mail server's queue: it tries from the first moment on.
         saved, is_over = [], threading.Event()

@@ -186,6 +186,7 @@ class Scenarios:
         self.assertGreater(self.disks.cut_power(*self.cluster.nodes, survivors="none"), 0)
         self.etcd.start()
         for node in self.cluster.nodes:
+            node.forget_saved_commits()
             node.start()
         self.cluster.wait_healthy()
         self.read_through(self.second)
@@ -215,6 +216,8 @@ class Scenarios:
             self.disks.cut_power(*self.cluster.nodes, survivors="none", stall_seconds=0)
             self.etcd.start()
             for node in self.cluster.nodes:
+                # Or the database would wait, and no client would see the loss.
+                node.forget_saved_commits()
                 node.start()
             self.cluster.wait_healthy()
             self.read_through(self.second)

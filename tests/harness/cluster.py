@@ -139,6 +139,11 @@ class Node:
         subprocess.run(["cp", "-a", "--sparse=always", self.data, target], check=True)
         return target
 
+    def forget_saved_commits(self):
+        """Takes away the commit positions that the stopped node has saved as a third party."""
+        for name in ("commits-a", "commits-b"):
+            (self.data / name).unlink(missing_ok=True)
+
     def replace_disk(self, source=None):
         """Puts `source`, or nothing, in place of the data folder."""
         assert not is_running(self.pid)
