@@ -4,7 +4,8 @@ import os
 
 from harness.accounts import AccountSteps, maildir
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import address, candor
+from harness.moving import Relay
 
 ANN = address(0)
 VALIDITY = 1_500_000_000
@@ -60,6 +61,25 @@ class TwoSources(AccountSteps, ClusterCase):
         os.utime(file, (VALIDITY, VALIDITY))
         self.migrate_afresh(other)
         self.assertGreater(self.validity(ANN), VALIDITY)
+
+    def test_a_pass_ends_if_its_address_changes_hands(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        node, has_changed = self.cluster.living(), False
+
+        def change_hands_at_the_first_call(data: bytes) -> bytes:
+            nonlocal has_changed
+            if b"application/octet-stream" in data and not has_changed:
+                has_changed = True
+                self.order("user delete", ANN)
+                self.add_account(ANN)
+            return data
+
+        relay = Relay(self, node.entry["admin"])
+        relay.meddle = change_hands_at_the_first_call
+        source = self.source("first", {1: 10}, 2)
+        done = candor("migrate", ANN, "--from", source, "--admin", relay.address, "--token", node.token)
+        self.assertEqual((done.returncode, "another account's" in done.stdout), (1, True), done)
+        self.assertEqual(node.imap(ANN).bodies(), {})
 
     def test_a_source_that_lacks_the_sampled_mail_keeps_its_value_only_on_the_operators_word(self) -> None:
         self.start(databases=1, users=1).wait_healthy()

@@ -4,7 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, HeaderMap, StatusCode};
-use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
+use candor_mail::{AccountId, Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
@@ -16,6 +16,11 @@ use super::{Admin, ApiError, Shared};
 
 /// The bodies are the nodes' own calls and answers, so the command must be of the node's release.
 pub const MEDIA_TYPE: &str = concat!("application/vnd.candor.call.", env!("CARGO_PKG_VERSION"));
+
+/// The account that a name stood for. It follows each answer, and the command sends the first after
+/// each later call. So a name that changes hands ends the command.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Holder(Address, AccountId);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,7 +40,8 @@ pub(super) async fn call(
         let rule = format!("use the `candor` command of this node's release ({MEDIA_TYPE})");
         return Err(ApiError::BadRequest(rule));
     }
-    let call = postcard::from_bytes(&body).ok();
+    let (call, rest) = postcard::take_from_bytes(&body).ok().unzip();
+    let expected: Option<Holder> = rest.and_then(|it| postcard::from_bytes(it).ok().flatten());
     let call = call.and_then(|it| Some((terms_of(&it)?, it)));
     let ((kind, least_level), operation) =
         call.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
@@ -56,6 +62,20 @@ pub(super) async fn call(
         notes.insert(kind);
     }
     let name = address.parse()?;
+    let holder = match admin.meaning(&name).await {
+        Ok(it) => (it.into_account())
+            .map(|it| Holder(it.first_address, it.profile.incarnation.account_id())),
+        Err(refusal) if expected.is_some() => {
+            let answer = postcard::to_stdvec(&Err::<Answer, _>(refusal));
+            return Ok((notes, answer.expect("an answer can be encoded")));
+        }
+        // A salvage reads on without the account's record.
+        Err(_) => None,
+    };
+    if expected.is_some() && holder.is_some() && expected != holder {
+        let why = format!("{name} has become another account's address since this command began");
+        return Err(ApiError::BadRequest(why));
+    }
     let mut answer = match keep_validities_rising(&admin, &name, &operation).await {
         Ok(()) => admin.service.ask(&name, operation.clone()).await,
         Err(ApiError::Refused(refusal)) => Err(refusal),
@@ -69,7 +89,7 @@ pub(super) async fn call(
             Err(refusal) => Err(refusal),
         };
     }
-    let answer = postcard::to_stdvec(&answer).expect("an answer can be encoded");
+    let answer = postcard::to_stdvec(&(answer, holder)).expect("an answer can be encoded");
     Ok((notes, answer))
 }
 

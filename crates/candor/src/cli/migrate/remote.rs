@@ -1,12 +1,14 @@
 //! The cluster's mail, through the admin API.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use candor_admin_api::transfer::MEDIA_TYPE;
+use candor_admin_api::transfer::{Holder, MEDIA_TYPE};
 use candor_mail::{Address, Answer, Refusal, Reply, Request};
 use candor_protocol::MailService;
 use candor_transfer::Account;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::cli::client::{Client, Rejection};
@@ -19,6 +21,7 @@ pub struct Remote {
     client: Arc<Client>,
     /// The place of the node that is asked first. It moves on when that one fails.
     turn: Arc<AtomicUsize>,
+    holders: Arc<Mutex<BTreeMap<Address, Holder>>>,
 }
 
 /// Accounts with different `turn`s prefer different nodes.
@@ -29,13 +32,19 @@ pub fn account(client: &Client, turn: usize, address: Address) -> Account<Remote
 impl Remote {
     pub fn new(client: &Client, turn: usize) -> Self {
         let (client, turn) = (Arc::new(client.starting_at(turn)), Arc::default());
-        Self { client, turn }
+        Self {
+            client,
+            turn,
+            holders: Arc::default(),
+        }
     }
 }
 
 impl MailService for Remote {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
-        let body = postcard::to_stdvec(&request.operation).expect("a call can be encoded");
+        let holder = self.holders.lock().get(&request.account).cloned();
+        let body =
+            postcard::to_stdvec(&(&request.operation, holder)).expect("a call can be encoded");
         let path = ["users", request.account.as_str(), "transfer"];
         let _permit = REQUESTS.acquire().await;
         let turn = self.turn.load(Relaxed);
@@ -48,8 +57,11 @@ impl MailService for Remote {
                 Refusal::Unavailable
             }
         })?;
-        let answer: Result<Answer, Refusal> = postcard::from_bytes(&answer)
+        let (answer, rest): (Result<Answer, Refusal>, _) = postcard::take_from_bytes(&answer)
             .map_err(|_| Refusal::Invalid("the node's answer can't be decoded".into()))?;
+        if let Ok(Some(holder)) = postcard::from_bytes(rest) {
+            self.holders.lock().entry(request.account).or_insert(holder);
+        }
         Ok(Reply::new(answer?, None))
     }
 }

@@ -1,0 +1,13 @@
+# A pass went on into another person's account
+
+**Found by** the tester of the operator's tools, from reading. If an address was deleted and added again during a migration, the rest of the mail went to its new holder.
+
+**Cause.** Each call named only the address.
+
+**Fix.** Each answer names the account, and the command sends the first of those with every later call. A node refuses the call if the address is now another's. Exports do the same.
+
+**What is left.** The node checks just before the call, not within it. So the calls that are under way at the very moment of the change are not covered.
+
+**Cost.** One more query for each call.
+
+**Test.** `test_a_pass_ends_if_its_address_changes_hands`.
