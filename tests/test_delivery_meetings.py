@@ -162,6 +162,11 @@ class Deliveries(test_sieve.SieveCase):
         self.begin('require "reject"; reject "no";', site='fileinto :copy "Missing";')
         self.assertEqual((self.replies([USER, ALIAS], letter(1)), self.stored()), ([550, 550], []))
 
+    def test_the_sites_redirect_bounces_no_mail_that_the_account_only_sends_on(self):
+        self.begin('redirect "far@away.test";', site='redirect :copy "journal@away.test";')
+        self.order("user quota", USER, "100KB")
+        self.assertEqual((self.replies([USER], letter(1, 200_000)), len(self.relay.taken)), ([250], 2))
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

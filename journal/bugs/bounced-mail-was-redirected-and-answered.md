@@ -11,3 +11,7 @@
 **Cost.** One query for each delivery that sends something and is also kept.
 
 **Tests.** `test_mail_that_bounces_for_its_size_is_neither_redirected_nor_answered`.
+
+The tester of this fix found that the site's `keep` counted too, so mail that the account only sent on bounced. Now only the last script's does:
+`test_the_sites_redirect_bounces_no_mail_that_the_account_only_sends_on`. It also showed the case of a long change. Asking for the exact usage would end that one,
+but every such delivery would then wait for the long change.

@@ -117,7 +117,14 @@ impl<'a> Mailbox<'a> {
             return Self::open_with(pages, address, listing);
         }
         if change.is_of_delivery() {
-            return Self::open_for_delivery(pages, address, listing);
+            let mailbox = Self::open_for_delivery(pages, address, listing)?;
+            // Its answer has the UIDVALIDITY, which the RENAME may yet raise.
+            if let Change::Append { folder, .. } = change
+                && (mailbox.renaming(pages)?).is_some_and(|it| it.concerns(folder))
+            {
+                return Err(Stop::Unfinished);
+            }
+            return Ok(mailbox);
         }
         let mailbox = Self::open_beside(pages, address, listing)?;
         (change.source_folder()).map_or(Ok(()), |id| mailbox.require_unheld(id))?;

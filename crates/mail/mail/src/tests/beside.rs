@@ -194,8 +194,9 @@ fn mail_passes_a_long_rename_and_finds_its_folders_under_their_new_names() {
     for (name, uid) in [
         (INBOX, Some(1)),
         ("Older", Some(1)),
-        ("New", Some(1)),
-        ("New/999", Some(1)),
+        // Their UIDVALIDITYs may yet be raised.
+        ("New", None),
+        ("New/999", None),
     ] {
         assert_eq!(deliver(&mut lone, name, 5), uid, "{name}");
     }
@@ -203,16 +204,20 @@ fn mail_passes_a_long_rename_and_finds_its_folders_under_their_new_names() {
         name: "Old/999".into(),
     };
     assert_eq!(lone.ask(ANN, has_old), Err(Refusal::NoSuchFolder));
-    let create = Change::File {
+    let file = |folder: &str| Change::File {
         filings: vec![Filing {
-            folder: "Old/999".into(),
+            folder: folder.into(),
             flags: Flags::default(),
             creates: Some(Uses::NONE),
         }],
         redirects: Vec::new(),
         message: message(5),
     };
-    assert_eq!(beside(&mut lone, Operation::Change(create)), None);
+    assert_eq!(beside(&mut lone, Operation::Change(file("Old/999"))), None);
+    for name in ["New", "New/999"] {
+        let filed = beside(&mut lone, Operation::Change(file(name)));
+        assert_eq!(filed, Some(Answer::Filed(vec![Uid(1)])));
+    }
     assert_eq!(beside(&mut lone, Operation::Query(ALL_NAMES)), None);
     let for_script = Query::Names {
         with_subscriptions: false,

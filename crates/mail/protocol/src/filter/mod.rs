@@ -156,7 +156,7 @@ impl Filtering {
         let mut tracked = Vec::new();
         // By a later `fileinto` of the same folder, whose flags then count.
         let mut is_keep_outdone = false;
-        for script in &self.scripts {
+        for (place, script) in self.scripts.iter().enumerate() {
             let Some(flags) = keep.clone() else {
                 break;
             };
@@ -212,7 +212,10 @@ impl Filtering {
                     filtering: &self,
                     content,
                 };
-                let unsent = sender.send(&outcome, !filings.is_empty()).await?;
+                // An earlier script's `keep` only hands the message on.
+                let is_kept = outcome.keep.is_some() && place + 1 == self.scripts.len();
+                let is_saved = is_kept || !filings.is_empty() || !outcome.filings.is_empty();
+                let unsent = sender.send(&outcome, is_saved).await?;
                 redirects.extend(unsent.for_now);
                 remarks.redirected_to.append(&mut outcome.redirects);
                 lacks_redirect |= unsent.is_any_refused;

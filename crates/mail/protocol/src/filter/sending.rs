@@ -54,14 +54,14 @@ pub(super) fn id_of(parts: [&[u8]; 3]) -> SendingId {
 }
 
 impl<S: MailService> Sender<'_, S> {
-    /// `is_filed` says whether an earlier script has filed the message.
-    pub async fn send(&self, outcome: &Outcome, is_filed: bool) -> Result<Unsent, Refusal> {
+    /// `is_saved` says whether some folder is sure to be asked to take the message.
+    pub async fn send(&self, outcome: &Outcome, is_saved: bool) -> Result<Unsent, Refusal> {
         let (filtering, kept) = (self.filtering, &self.content.kept[..]);
         let mut unsent = Unsent::default();
         if outcome.redirects.is_empty() && outcome.response.is_none() {
             return Ok(unsent);
         }
-        if is_filed || outcome.keep.is_some() || !outcome.filings.is_empty() {
+        if is_saved {
             self.require_room().await?;
         }
         let (account, now) = (&filtering.account, self.service.unix_seconds().await);
