@@ -151,6 +151,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The console](console.md) | A static page over the API |
 | [The package](package.md) | It never starts or restarts a node |
 | [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
+| [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
 
 ## Checking
 

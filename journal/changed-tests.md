@@ -296,12 +296,12 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `test_a_copy_that_changes_disks_is_seeded_anew` is gone | It asserted the bug. `test_changing_disks.InService` asserts the opposite |
 | `test_namespaces` allows `* OK Still working` before a `BYE` | As strict: nothing else may come |
 | Five tests of what waits for level 4 start at level 3 in the stand-in, and roll through two builds | As strict. It broke `test_growth_under_faults`, which is mended |
-| `exact_patches_alone_and_the_log_alone_*` lets the damaged active lose its role | **Less strict.** The role may go only for bad pages, which is by design. But the test no longer shows that the copy was mended while it was the active, so a source that fails only actives could pass. Not mended yet |
+| `exact_patches_alone_and_the_log_alone_*` lets the damaged active lose its role | **Less strict.** The role may go only for bad pages, which is by design. But the test no longer shows that the copy was mended while it was the active, so a source that fails only actives could pass. A further scenario now has each source mend a copy that stays active |
 | `a_passive_that_was_away_counts_again_while_the_coordinator_is_full` gives the first delivery after the pause 1.05 s, not 50 ms | **Less strict** about time, once. It is the cost of waiting for a third party, and the fault model states it. Every later delivery keeps its 50 ms |
-| The simulator's operator forces a run that ends waiting beside two empty copies, after a restore of etcd amid a move | **Less strict.** Such a run used to fail as a hang. The excuse does not ask whether a fault emptied those copies, so it would also cover copies that the product had emptied or never filled. A run that may be in that state gets up to 10 s more. Not mended yet |
+| The simulator's operator forces a run that ends waiting beside two empty copies, after a restore of etcd amid a move | **Less strict.** Such a run used to fail as a hang. The excuse does not ask whether a fault emptied those copies, so it would also cover copies that the product had emptied or never filled. A run that may be in that state gets up to 10 s more. It now asks that a fault replaced that disk, or made it lie |
 | A simulated run that waits for a discarded folder is forced on, and read to its end | Stricter. It used to end early |
 | `test_the_other_half_fails_over` and both `an_interrupted_forcing_goes_on_*` were expected to fail, and are gone. Tests now demand those waits | **A weaker promise, not a fix.** The product waits as before. The tests are stricter for safety |
-| `test_fleet_restore` makes its plan while the source still runs | **Narrower.** It checks the same mail. But after a real loss the source is gone and logins wait, and these tests no longer go that way. `test_unnoted_orders` does, with one database and no faults |
+| `test_fleet_restore` makes its plan while the source still runs | **Narrower.** It checks the same mail. But after a real loss the source is gone and logins wait, and these tests no longer go that way. `test_unnoted_orders` does, with one database and no faults. Since mended: the source is destroyed first again |
 | `test_a_lost_leaf_of_subscriptions_*` spoils the leaf again until it stays lost | As strict. Only the fault is repeated, each answer meanwhile must be right, and the verdicts on the salvage are unchanged |
 | `a_deposed_active_whose_clock_stands_almost_still_*` counts a held reply as given | As strict. Only replies to changes that the active had already answered are held, and a further one would raise the count |
 | Five places that put etcd's files back also raise the nodes' stamps | As strict. Else the nodes would notice the restore, and the defences behind that would go untested |
@@ -327,10 +327,10 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The roll in `test_features_under_faults` allows packed tails from level 4 on | Right for that level. It also replaces two settings that 0.3.0 writes itself. That is as strict, since the config ends with the same values |
 | `test_known_issues.RemovedNode` also deletes `members-b` | As strict. Else the removed node would know of its removal, and the test would pass for no reason. Its hung read is now given up after 30 s, which is longer than the test looks |
 | `test_deleting_on_full_disks` was skipped if its expunge filled a page file | It was **less strict**. The skip is gone |
-| `test_it_frees_room_in_a_cluster_that_never_had_a_hold` no longer lets another program fill the disks | **Less strict.** Its old case is an open bug: deleting then makes no room for new mail. It was kept as an expected failure, which passed in one run of seven and was removed. **Nobody else has checked that removal** |
+| `test_it_frees_room_in_a_cluster_that_never_had_a_hold` no longer lets another program fill the disks | **Less strict.** Its old case is an open bug: deleting then makes no room for new mail. It was kept as an expected failure, which passed in one run of seven and was removed. The bug has since been fixed, and the test has its old case again |
 | `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy` was expected to fail, and is gone | The map now comes out of the cache. **Narrower:** the new tests check only the arithmetic. A cache that is too small still passes the bound, and its test passes instead of being expected to fail |
 | `a_large_batch_goes_on_beside_a_copy_too` must now pass | Stricter, since it checks the bytes too. A batch of 1.8 MB is still expected to fail |
 | The model of accounts' lives no longer excuses overdue Trash or believes LIST, and has three more steps | Stricter. Its seeds take other courses |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` has two more cases, and demands a higher value where any other would do | Stricter |
 | The rig of three copies can collect internal errors | As strict. Unless a test asks for that, one still fails it |
-| `test_no_ring_sync_on_*` delivers on after its five messages until one write has gone through the ring | XFS takes one only within a clock tick of the last, and commits have become slower. The assertions are the same. **Nobody else has checked this** |
+| `test_no_ring_sync_on_*` delivers on after its five messages until one write has gone through the ring | XFS takes one only within a clock tick of the last, and commits have become slower. The assertions are the same, so it is as strict |

@@ -29,3 +29,12 @@ Over 14,000 each of `cluster` and `forced` ran, and over 10,000 of `moving`. Six
 | `cluster` 2027024849 | It never became quiet | A copy went on asking its peers for the gaps of damaged segments that it had deleted, for seconds each. It now drops those gaps: `the_gaps_of_segments_that_are_deleted_are_no_longer_asked_for` |
 
 On 0f838550, `forced` 2027037757 was the checker's fault too. A copy had made a page from its torn bytes and its log, and so never read it whole. That now counts, and the seed passes.
+
+## From seed 2027030000, on 0f838550
+
+| Seeds | Failure | Cause, and fix |
+|---|---|---|
+| `forced` 2027036730, 2027039620 | It never became quiet | The simulator's fault. Those databases had 375 and 650 MiB, and the scrubber's last pass took most or all of the 30 s. It now waits for that pass, as long as its rate explains. Both pass |
+| `forced` 2027048410 | The same | Not replayed |
+| `moving` 2027040047 | No active | The documented wait after an interrupted forcing. The simulated operator looked for the loss once, in a moment when none is shown. It now keeps looking, and the seed passes |
+| `moving` 2027035797 | No active | [Fixed](late-swap-left-copies-waiting-for-one-that-had-left.md) |
