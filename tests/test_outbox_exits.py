@@ -113,7 +113,9 @@ class Restores(ArchiveCase):
         return exported.stdout.count("the redirect to")
 
     def test_a_restored_cluster_does_not_send_what_the_first_has_sent(self):
-        restored = self.restore_to_before("250", lambda: len(self.relay.taken) == 3 and not self.queued_in(self.cluster))
+        restored = self.restore_to_before(
+            "250", lambda: len(self.relay.taken) == 3 and not self.queued_in(self.cluster)
+        )
         self.assertEqual((self.queued_in(restored), inbox(restored)), (0, [mail.digest(COPIED)]))
         with contextlib.closing(restored.living().imap(USER)) as session:
             session.ok("APPEND INBOX", FORWARDED)

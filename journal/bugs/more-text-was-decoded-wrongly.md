@@ -7,7 +7,7 @@
 | UTF-7 lost the character after each shifted run | mail-parser's decoder | The `charset` library |
 | ISO-2022-JP got U+FFFD between two escapes | encoding_rs has the browsers' rule | The decoder of the other ISO 2022 charsets |
 | SEARCH missed text in an encoded message inside another | It undid one level | It undoes four |
-| A character that was cut between two encoded words stayed cut | One word of another charset spoilt the whole run, and a cut in ISO 2022 shows no error | A run ends where the charset changes. ISO 2022 is always joined |
+| A character that was cut between two encoded words stayed cut | One word of another charset spoilt the whole run, and a cut in ISO 2022 shows no error | A run ends where the charset changes. ISO 2022 is joined unless that spoils it |
 | The order of an iota subscript and an accent mattered | It became a capital letter before marks were ordered | It stays a mark |
 | PREVIEW showed `&nbsp`, and dropped `&#146;` | mail-parser knows only well-formed entities | The `htmlize` library |
 

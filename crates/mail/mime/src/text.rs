@@ -59,9 +59,10 @@ impl Run<'_> {
         // Behind a cut, such a word lacks its escape, and reads as ASCII.
         let has_escapes = self.charset().and_then(Iso2022::named).is_some();
         let Self { words, text } = std::mem::take(self);
-        let may_be_cut =
-            words.len() > 1 && (has_escapes || text.contains(char::REPLACEMENT_CHARACTER));
-        may_be_cut.then(|| joined(&words)).flatten().unwrap_or(text)
+        let is_flawed = |text: &str| text.contains(char::REPLACEMENT_CHARACTER);
+        let may_be_cut = words.len() > 1 && (has_escapes || is_flawed(&text));
+        let whole = may_be_cut.then(|| joined(&words)).flatten();
+        (whole.filter(|it| is_flawed(&text) || !is_flawed(it))).unwrap_or(text)
     }
 }
 

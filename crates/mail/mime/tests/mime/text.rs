@@ -143,6 +143,10 @@ fn a_character_that_is_cut_between_two_encoded_words_is_joined() {
     let decoded = |value: &str| decode_header(value.as_bytes());
     assert_eq!(decoded("=?utf-8?q?gr=C3?= =?UTF-8?b?vG4?= x"), "grün x");
     assert_eq!(
+        decoded("=?iso-2022-jp?q?=1B$BF|?= =?iso-2022-jp?q?day_7?="),
+        "日day 7"
+    );
+    assert_eq!(
         decoded("=?latin1?q?=E4?= =?utf-8?q?=C3?= =?utf-8?q?=BC?="),
         "äü"
     );
