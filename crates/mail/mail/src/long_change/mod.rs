@@ -151,8 +151,8 @@ pub(crate) fn resume(
     disk_space::release(pages, tree, booked_bytes)?;
     records::delete(pages, tree, keys::INTENT)?;
     records::delete(pages, tree, keys::ADVANCE)?;
-    records::delete(pages, tree, keys::HOLDING)?;
     if !second::promote(pages, &mailbox)? {
+        records::delete(pages, tree, keys::HOLDING)?;
         unfinished::remove(pages, mailbox.address)?;
         mailbox.header.has_long_change = false;
     }

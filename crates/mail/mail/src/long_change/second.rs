@@ -103,7 +103,12 @@ pub(super) fn promote(pages: &mut dyn WritePages, mailbox: &Mailbox) -> Result<b
     let advance: Advance = records::require(pages, tree, keys::SECOND_ADVANCE)?;
     records::delete(pages, tree, keys::SECOND_INTENT)?;
     records::delete(pages, tree, keys::SECOND_ADVANCE)?;
-    holding::save(pages, mailbox, &intent.task, &advance)?;
+    let holding = Holding {
+        // What it has added so far is in the usage already.
+        charge: records::require::<Holding>(pages, tree, keys::HOLDING)?.second_charge,
+        ..holding::of_task(pages, mailbox, &intent.task, &advance)?.unwrap_or_default()
+    };
+    records::put(pages, tree, keys::HOLDING, &holding)?;
     records::put(pages, tree, keys::INTENT, &intent)?;
     records::put(pages, tree, keys::ADVANCE, &advance).map(|()| true)
 }

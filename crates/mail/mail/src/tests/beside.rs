@@ -289,7 +289,7 @@ fn a_second_change_holds_its_folder_and_its_room_and_outlasts_the_first() {
         let messages = [900_000, 800_000, 700_000].map(message);
         let batch = lone.spool(ANN, "Other", &messages);
         let copies = u64::from(!is_removal) * u64::from(MESSAGES);
-        let bytes = Some(10 * (u64::from(MESSAGES) + copies + 1) + 2_400_000 + 5);
+        let bytes = Some(10 * (u64::from(MESSAGES) + copies + 1) + 2_400_000 + 6);
         lone.must(ANN, Change::SetQuota { bytes });
         let mut first = copy(inbox, set(EVERY), "Copies", false);
         if is_removal {
@@ -306,10 +306,12 @@ fn a_second_change_holds_its_folder_and_its_room_and_outlasts_the_first() {
         };
         assert_eq!(beside(&mut lone, Operation::Query(open)), None);
         assert_eq!(
-            [6, 5].map(|it| deliver(&mut lone, "Other", it)),
+            [7, 5].map(|it| deliver(&mut lone, "Other", it)),
             [None, Some(5)]
         );
         lone.call(&first).unwrap();
+        // It just fits, unless the batch's first step counts twice.
+        assert_eq!(deliver(&mut lone, "Other", 1), Some(6));
         // Whoever asks finishes it, as if its sender had died.
         let other = lone.open(ANN, "Other").folder.id;
         for (uid, message) in (2..).zip(messages) {
