@@ -43,3 +43,5 @@ The twin has the log's offsets, so whatever overwrites deleted mail in one does 
 - A twin of only the log since the checkpoint. That can be over half a ring, and needs an index or holes, and its own rule for erasing.
 - A twin that is not synced. It would not outlast a power cut.
 - `inotify`. It reports each of our own writes too, and no look helps if the crash comes first.
+
+A twin that is deleted for want of room protects nothing, so it now [becomes short](bugs/small-disks-had-no-twin.md) instead.

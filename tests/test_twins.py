@@ -15,6 +15,15 @@ class Twins(ClusterCase):
     def test_logs_that_are_cut_in_their_second_lap_outlast_a_crash(self) -> None:
         """Only overwrites go through io_uring."""
         self.start(databases=1, users=1).wait_healthy()
+        self.cut_in_the_second_lap()
+
+    def test_so_do_logs_on_disks_too_small_for_two_rings(self) -> None:
+        small_disks.mount(self, self.new_cluster(databases=1, users=1), [200] * 3)
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        self.cut_in_the_second_lap()
+
+    def cut_in_the_second_lap(self) -> None:
         lmtp = self.cluster.living().lmtp()
         count = LOG_BYTES // 3_000_000 + 2
         for number in range(count):
@@ -34,6 +43,12 @@ class Twins(ClusterCase):
         self.assertEqual(mail.without_trace(bodies[max(bodies)]), last)
 
     def test_logs_that_are_overwritten_with_older_ones_outlast_a_crash(self) -> None:
+        self.overwrite_with_older_logs(keeps_times=False)
+
+    def test_so_do_those_that_get_their_old_times_back(self) -> None:
+        self.overwrite_with_older_logs(keeps_times=True)
+
+    def overwrite_with_older_logs(self, keeps_times: bool) -> None:
         self.start(databases=1, users=1).wait_healthy()
         logs = [node.data / "db0/log" for node in self.cluster.nodes]
         # As in a later lap, no hole follows the older log's end.
@@ -43,6 +58,8 @@ class Twins(ClusterCase):
             in_parallel(step, self.cluster.nodes)
         for log, content in zip(logs, older, strict=True):
             log.write_bytes(content)
+            if keeps_times:
+                os.utime(log, (log.stat().st_mtime - 3600,) * 2)
         in_parallel(Node.start, self.cluster.nodes)
         self.cluster.wait_healthy()
         self.assertEqual(len(self.cluster.living().imap(USER).bodies()), 1)
@@ -55,14 +72,14 @@ class Twins(ClusterCase):
         twin = node.data / "db0/twin"
         os.truncate(node.data / "db0/log", 0)
         node.lmtp().deliver(USER, mail.message("after a truncation", 1000))
-        self.assertTrue(twin.exists())
+        for number in range(8):
+            node.lmtp().deliver(USER, mail.message(number, 4_000_000))
+        self.assertGreater(twin.stat().st_blocks * 512, 20 << 20)
         small_disks.run("mount", "-o", "remount,size=300m", node.data)
-        wait_until(lambda: not twin.exists(), "the twin to go")
+        wait_until(lambda: twin.stat().st_blocks * 512 <= 12 << 20, "the twin to shrink")
         small_disks.run("mount", "-o", "remount,size=2048m", node.data)
-        lmtp = node.lmtp()
 
-        def is_back() -> bool:
-            lmtp.deliver(USER, mail.message("more", 1000))
-            return twin.exists()
+        def is_whole() -> bool:
+            return twin.read_bytes().rstrip(b"\0") == (node.data / "db0/log").read_bytes().rstrip(b"\0")
 
-        wait_until(is_back, "a new twin", 60, pause=0.5)
+        wait_until(is_whole, "a whole twin", 60, pause=0.5)

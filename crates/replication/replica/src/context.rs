@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_disk::{Cause, DiskError};
+use candor_disk::{Cause, DiskError, TwinRoom};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
     Epoch, Finding, IoId, JobId, LogError, Position, ReadErrorTimer, ReadId, Record, Store,
@@ -299,7 +299,8 @@ impl Context {
     /// Why this copy should be given no more data, whatever the gauge says.
     pub fn no_room(&self) -> Option<NoRoom> {
         let is_refused = |error: &DiskError| error.cause == Cause::NoSpace;
-        (self.store.refused_write().is_some_and(is_refused))
+        (self.store.refused_write().is_some_and(is_refused)
+            || self.twin_room().0 == TwinRoom::Lacking)
             .then_some(NoRoom::DiskFull)
             .or(self.cannot_keep_last_source.then_some(NoRoom::LastSource))
     }
@@ -308,7 +309,13 @@ impl Context {
         self.no_room().map_or_else(|| self.space.room(), Err)
     }
 
+    fn twin_room(&self) -> (TwinRoom, u64) {
+        self.space.twin_room(self.store.config().database)
+    }
+
     pub fn note_footprint(&mut self) {
+        let (room, reserve_bytes) = self.twin_room();
+        (self.store).set_short_twin((room != TwinRoom::Ample).then_some(reserve_bytes));
         let footprint = Footprint::of(&self.store);
         if std::mem::replace(&mut self.footprint, footprint) != footprint
             && (self.space).note_footprint(self.store.config().database, footprint)

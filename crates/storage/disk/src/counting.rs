@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, ReadPath, SegmentName,
+    TwinNeed, TwinRoom,
 };
 
 /// Calls made, and bytes asked for, whether or not they succeeded.
@@ -102,6 +103,10 @@ impl<D: Disk> Disk for CountingDisk<D> {
 
     fn read_path(&self) -> ReadPath {
         self.inner.read_path()
+    }
+
+    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
+        self.inner.keep_twin(database, need)
     }
 
     fn space(&self) -> Option<DiskSpace> {

@@ -1,3 +1,4 @@
+use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -13,7 +14,7 @@ use crate::deleted;
 use crate::handle::{Handle, Harm};
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::sparse::{self, may_be_sparse};
-use crate::twin::{self, Twin};
+use crate::twin::{self, SHORT_BELOW_BYTES, Twin, TwinNeed, TwinRoom};
 use crate::{
     Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath,
     Request, SegmentName, Shortcut,
@@ -379,21 +380,32 @@ impl Disk for FileDisk {
         self.run(file, Operation::Read, |open| open.handle.length())
     }
 
-    /// The room of the logs' twins counts as free, and is freed here once the disk has little else.
-    /// A node asks several times a second, so outdated twins are worked on here too.
+    /// What the logs' twins hold beyond their reserves counts as free, since they give that up in
+    /// need. A node asks several times a second, so outdated twins are worked on here too.
     fn space(&self) -> Option<DiskSpace> {
         let mut space = DiskSpace::of_folder(&self.folder)?;
         let logs = self.files.logs();
-        let twins = (logs.iter()).filter_map(|log| Some((log.twin.as_ref()?, &log.handle)));
-        if space.free_bytes < twin::FREE_BYTES_TO_KEEP {
-            twins.for_each(|(twin, log)| twin.delete(log, "the disk is short of room"));
-            return DiskSpace::of_folder(&self.folder);
+        let log_bytes = logs.iter().filter_map(|it| it.handle.length().ok());
+        let whole_from_bytes = LazyCell::new(|| 2 * SHORT_BELOW_BYTES + log_bytes.sum::<u64>());
+        let (deadline, mut held, mut reserved) = (Instant::now() + TWIN_UPDATE_TIME, 0, 0);
+        for (twin, log) in (logs.iter()).filter_map(|it| Some((it.twin.as_ref()?, &it.handle))) {
+            if space.free_bytes < SHORT_BELOW_BYTES {
+                twin.make_short();
+            } else if twin.is_short() && space.free_bytes >= *whole_from_bytes {
+                twin.make_whole();
+            }
+            (held, reserved) = (held + twin.held_bytes(), reserved + twin.reserve_bytes());
+            twin.update(log, deadline);
         }
-        let deadline = Instant::now() + TWIN_UPDATE_TIME;
-        (twins.clone()).for_each(|(twin, log)| twin.update(log, deadline));
-        let held_bytes: u64 = twins.map(|(twin, _)| twin.held_bytes()).sum();
-        space.free_bytes = space.total_bytes.min(space.free_bytes + held_bytes);
+        space.free_bytes =
+            (space.total_bytes).min((space.free_bytes + held).saturating_sub(reserved));
         Some(space)
+    }
+
+    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
+        let kind = FileKind::Log;
+        let keep = |log: Arc<OpenFile>| Some(log.twin.as_ref()?.keep_room(&log.handle, need));
+        (self.files.get(FileId { database, kind }).and_then(keep)).unwrap_or_default()
     }
 
     fn release(&self, database: DatabaseId) {

@@ -38,7 +38,7 @@ pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
 pub use sparse::{SPARSE_MARK, sparse_mark};
-pub use twin::{TWIN_NAME, has_changed_without_twin};
+pub use twin::{TWIN_NAME, TwinNeed, TwinRoom, mark_twin_outdated};
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///
@@ -89,6 +89,11 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// Gives the twin of the database's log the room that it needs. Only real files have twins.
+    fn keep_twin(&self, _database: DatabaseId, _need: &TwinNeed) -> TwinRoom {
+        TwinRoom::Ample
+    }
+
     /// The database's segments, in order.
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError>;
 
@@ -135,6 +140,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn space(&self) -> Option<DiskSpace> {
         D::space(self)
+    }
+
+    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
+        D::keep_twin(self, database, need)
     }
 
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {

@@ -48,7 +48,7 @@ impl Shortcut {
             None => None,
             Some(State::Absent { until }) if Instant::now() < until => None,
             Some(State::Present(twin)) if twin.is_plain_through(span.end_offset()) => Some(twin),
-            // It takes a thread to begin, update or lengthen a twin.
+            // It takes a thread to begin, update or lengthen a twin, and to write a short one.
             Some(_) => return None,
         };
         let files = files.clone();

@@ -5,26 +5,32 @@
 //! 1. Each write and sync of the log goes to the twin too. So whatever leaves the log leaves the twin.
 //! 2. The twin supplies only bytes that the log lacks. One that is stale or half made can therefore
 //!    do no more than a lost write does, which the store bears.
-//! 3. A twin that fails, or whose room is needed, is deleted. A new one begins later.
+//! 3. A twin that fails is deleted. A new one begins later.
 //! 4. A twin that is new or stale gets all the log's bytes within seconds.
+//! 5. On a disk with little room it keeps only the log since the checkpoint: see `room`.
+
+mod room;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::handle::{Handle, Harm};
 use crate::{BLOCK_BYTES, Buffer, DiskSpace};
+pub(crate) use room::SHORT_BELOW_BYTES;
+use room::{Pieces, is_for_want_of_room};
+pub use room::{TwinNeed, TwinRoom};
 
 /// No pattern that is meant for log files matches it.
 pub const TWIN_NAME: &str = "twin";
-pub(crate) const FREE_BYTES_TO_KEEP: u64 = 512 << 20;
-const FREE_BYTES_TO_BEGIN: u64 = 2 * FREE_BYTES_TO_KEEP;
+/// A new twin leaves a disk's last blocks to the other files.
+const FREE_BYTES_TO_BEGIN: u64 = 4 << 20;
 const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const PIECE_BYTES: u64 = 1 << 20;
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -39,6 +45,13 @@ pub(crate) struct Twin {
     outdated_from: Mutex<u64>,
     /// The log was truncated and is not saved again yet, so the twin may be the only file with some mail.
     is_needed: AtomicBool,
+    /// Never held while the disk is used.
+    pieces: Mutex<Pieces>,
+    reserve_bytes: AtomicU64,
+    /// Its file system has no holes.
+    cannot_shrink: AtomicBool,
+    /// It is absent for want of room.
+    lacks_room: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -46,6 +59,8 @@ pub(crate) enum State {
     Present(Arc<Handle>),
     /// It is being brought up to date.
     Outdated(Arc<Handle>),
+    /// It has only the log since the checkpoint.
+    Short(Arc<Handle>),
     Absent {
         until: Instant,
     },
@@ -60,6 +75,10 @@ impl Twin {
             state: Mutex::new(State::Absent { until }),
             outdated_from: Mutex::new(0),
             is_needed: false.into(),
+            pieces: Mutex::default(),
+            reserve_bytes: 0.into(),
+            cannot_shrink: false.into(),
+            lacks_room: false.into(),
         }
     }
 
@@ -73,7 +92,7 @@ impl Twin {
 
     fn handle(&self) -> Option<Arc<Handle>> {
         match self.state() {
-            State::Present(twin) | State::Outdated(twin) => Some(twin),
+            State::Present(twin) | State::Outdated(twin) | State::Short(twin) => Some(twin),
             State::Absent { .. } => None,
         }
     }
@@ -85,7 +104,9 @@ impl Twin {
             return Ok(());
         }
         match Handle::open(&self.path, false) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                (self.lacks_room).store(!self.has_room_to_begin(), Ordering::SeqCst);
+            }
             Err(error) => {
                 let log_bytes = log.length()?;
                 if fs::metadata(&self.path).is_ok_and(|it| it.is_file() && it.len() > log_bytes) {
@@ -160,17 +181,25 @@ impl Twin {
     /// For a write that the log has taken.
     pub fn write(&self, log: &Handle, bytes: Range<u64>, from: &[Arc<Buffer>]) {
         if matches!(self.state(), State::Absent { until } if until <= Instant::now()) {
-            self.note_absence();
-            _ = self.begin(log, &bytes);
+            self.begin(log, &bytes);
         }
         if let Some(twin) = self.handle() {
             let _turn = self.outdated_from.lock();
             // The write could give a truncated twin its length back.
             let written = expect_unharmed(&twin).and_then(|()| {
-                twin.grow_ahead(bytes.clone());
+                if !self.is_short() {
+                    twin.grow_ahead(bytes.clone());
+                }
                 twin.write(bytes.start, from)
             });
-            written.unwrap_or_else(|error| self.delete(log, &error.to_string()));
+            match &written {
+                Err(error) if is_for_want_of_room(error) => self.make_short(),
+                Err(error) => self.delete(log, &error.to_string()),
+                Ok(()) => {}
+            }
+            if self.is_short() {
+                self.pieces.lock().note_write(&bytes, written.is_ok());
+            }
         }
     }
 
@@ -191,18 +220,30 @@ impl Twin {
         of_log.inspect(|()| self.is_needed.store(false, Ordering::SeqCst))
     }
 
-    fn begin(&self, log: &Handle, first_write: &Range<u64>) -> io::Result<()> {
+    fn has_room_to_begin(&self) -> bool {
+        DiskSpace::of_folder(&self.path).is_none_or(|it| it.free_bytes >= FREE_BYTES_TO_BEGIN)
+    }
+
+    fn begin(&self, log: &Handle, first_write: &Range<u64>) {
+        let mut outdated_from = self.outdated_from.lock();
+        if self.handle().is_none() {
+            self.note_absence();
+            (*outdated_from, *self.pieces.lock()) = (0, Pieces::default());
+            let lacks_room = !self.has_room_to_begin()
+                || (self.create(log, first_write)).is_err_and(|it| is_for_want_of_room(&it));
+            self.lacks_room.store(lacks_room, Ordering::SeqCst);
+        }
+    }
+
+    fn create(&self, log: &Handle, first_write: &Range<u64>) -> io::Result<()> {
         let folder = self.path.with_file_name("");
-        let has_room =
-            DiskSpace::of_folder(&folder).is_none_or(|it| it.free_bytes >= FREE_BYTES_TO_BEGIN);
         // Another disk may have been mounted over the log's folder.
-        if has_room && log.is_at(&folder.join(crate::FileKind::Log.name()))? {
+        if log.is_at(&folder.join(crate::FileKind::Log.name()))? {
             let twin = Handle::open(&self.path, true)?;
             File::open(folder)?.sync_all()?;
             let is_log_new = log.is_hole(0..first_write.start)
                 && log.length()? == first_write.end
                 && twin.length()? == 0;
-            *self.outdated_from.lock() = 0;
             *self.state.lock() = match is_log_new {
                 true => State::Present(twin.into()),
                 false => State::Outdated(twin.into()),
@@ -243,8 +284,14 @@ impl Twin {
     }
 }
 
-/// Whether the log in a copy's `folder` was written after its twin, as by an older build or another program.
-pub fn has_changed_without_twin(folder: &Path) -> bool {
+/// Has the next opening give the twin in a copy's `folder` all the log's bytes.
+pub fn mark_twin_outdated(folder: &Path) -> io::Result<()> {
+    File::open(folder.join(TWIN_NAME))?.set_modified(std::time::UNIX_EPOCH)
+}
+
+/// Whether the log in a copy's `folder` was written after its twin, as by an older build or another
+/// program. That is a reason to update the twin, and never says which of the two has more mail.
+fn has_changed_without_twin(folder: &Path) -> bool {
     let written = |name| fs::metadata(folder.join(name))?.modified();
     let times = [crate::FileKind::Log.name(), TWIN_NAME].map(written);
     matches!(times, [Ok(log), Ok(twin)] if log > twin)

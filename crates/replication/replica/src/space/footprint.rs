@@ -1,11 +1,13 @@
 //! How large a copy's files will be once all that is in its log has been written out.
 
-use candor_disk::FileKind;
+use candor_disk::{Cause, FileKind, TwinNeed};
 use candor_store::sabotage::Sabotage;
 use candor_store::{PAGE_BYTES, Store};
 
 /// Sizes are rounded up to this, so that most commits change no footprint.
 const STEP_BYTES: u64 = 128 << 10;
+/// A short twin gets a sample for each such step of the log.
+const TWIN_STEP_BYTES: u64 = 512 << 10;
 /// A map file holds a snapshot of at most 12 bytes a page, and deltas of half as much again.
 const MAP_BYTES_A_PAGE: u64 = 22;
 /// However small its snapshot, it takes 256 KiB of deltas before the next.
@@ -41,6 +43,7 @@ pub(crate) struct Footprint {
     /// The part of the ring that has been written.
     pub log_bytes: u64,
     pub ring_bytes: u64,
+    pub twin: TwinNeed,
 }
 
 impl Footprint {
@@ -57,6 +60,16 @@ impl Footprint {
                 .next_multiple_of(STEP_BYTES),
             log_bytes: end.0.min(ring_bytes).next_multiple_of(STEP_BYTES),
             ring_bytes,
+            twin: TwinNeed {
+                ring_bytes,
+                checkpoint: store.checkpoint().position.0,
+                end: end.0.next_multiple_of(TWIN_STEP_BYTES),
+                // The gauge knows it.
+                reserve_bytes: 0,
+                is_copy_stuck: store
+                    .refused_write()
+                    .is_some_and(|it| it.cause == Cause::NoSpace),
+            },
         }
     }
 

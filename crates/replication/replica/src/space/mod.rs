@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use candor_disk::{DatabaseId, Disk, DiskSpace, FileId, FileKind};
+use candor_disk::{DatabaseId, Disk, DiskSpace, FileId, FileKind, TwinRoom};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,7 @@ const UNCOMMITTED_BYTES: u64 = 16 * MIB;
 const MAX_RESERVES_BYTES: u64 = 128 * MIB;
 const MIN_RESERVE_BYTES: u64 = MIB / 4;
 const MAX_RESERVE_BYTES: u64 = 8 * MIB;
+const MIN_TWIN_RESERVE_BYTES: u64 = 4 * MIB;
 /// Enough to flag every other one of five million messages.
 const MAX_FLAG_RESERVE_BYTES: u64 = 32 * MIB;
 /// With less to spare, the rings take all their space before another program can. Until then they
@@ -126,6 +127,8 @@ struct State {
     files: BTreeMap<FileId, Holding>,
     /// Since the latest sample began. What it finds of their files may no longer be true.
     forgotten: BTreeSet<DatabaseId>,
+    /// Each with the size of its reserve.
+    twins: BTreeMap<DatabaseId, (TwinRoom, u64)>,
     report: Option<SpaceReport>,
 }
 
@@ -146,6 +149,7 @@ impl SpaceGauge {
         let Some(before) = disk.space() else {
             return;
         };
+        self.keep_twins(disk, before);
         let shortfalls = {
             let mut state = self.state.lock();
             state.forgotten.clear();
@@ -186,6 +190,24 @@ impl SpaceGauge {
         state.assess();
     }
 
+    fn keep_twins(&self, disk: &dyn Disk, space: DiskSpace) {
+        let copies = self.state.lock().copies.clone();
+        let share_mib = space.total_bytes / 20 / copies.len().max(1) as u64 / MIB;
+        let reserve_bytes = (share_mib * MIB).clamp(MIN_TWIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+        for (database, mut footprint) in copies {
+            footprint.twin.reserve_bytes = reserve_bytes;
+            let room = disk.keep_twin(database, &footprint.twin);
+            self.state
+                .lock()
+                .twins
+                .insert(database, (room, reserve_bytes));
+        }
+    }
+
+    pub(crate) fn twin_room(&self, database: DatabaseId) -> (TwinRoom, u64) {
+        (self.state.lock().twins.get(&database).copied()).unwrap_or_default()
+    }
+
     /// `None` if the disk does not tell its size.
     pub fn report(&self) -> Option<SpaceReport> {
         self.state.lock().report
@@ -218,8 +240,13 @@ impl SpaceGauge {
     /// is using up the reserves, which then cannot wait for the next sample.
     pub(crate) fn note_footprint(&self, database: DatabaseId, footprint: Footprint) -> bool {
         let mut state = self.state.lock();
-        state.copies.insert(database, footprint);
+        let last = state.copies.insert(database, footprint);
         state.assess();
+        if last.is_some_and(|it| it.twin != footprint.twin)
+            && (state.twins.get(&database)).is_some_and(|&it| it != TwinRoom::Ample)
+        {
+            return true;
+        }
         let Some(disk) = state.disk.filter(|disk| disk.free_bytes > 0) else {
             return false;
         };

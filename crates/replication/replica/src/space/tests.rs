@@ -47,7 +47,7 @@ fn a_large_disk_takes_mail_until_a_hundredth_is_left_and_recovers_without_flappi
             footprint: Footprint {
                 page_bytes: 200 * GIB,
                 log_bytes: ring_bytes,
-                ring_bytes,
+                ..new_copy(ring_bytes)
             },
         };
         disk.assess(&gauge, 48)

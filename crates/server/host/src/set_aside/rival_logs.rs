@@ -2,14 +2,15 @@
 //! restore of single files, leaves two files under them. Their records say which is the log.
 //! The same goes for its twin, if another program has overwritten the log in place.
 
+use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use candor_disk::{
     BLOCK_BYTES, DiskError, FileId, FileKind, OTHER_LOG_NAMES, Operation, TWIN_NAME,
-    has_changed_without_twin,
+    mark_twin_outdated,
 };
 use candor_store::Config;
 
@@ -22,30 +23,47 @@ impl SetAside {
     /// other is set aside, unless it has no record that the first lacks.
     pub fn choose_log(&self, config: Config) -> Result<(), DiskError> {
         let (database, kind) = (config.database, FileKind::Log);
-        let compare = |it| self.compare_log_with(it, config);
-        self.prefer_longer_twin(config)
-            .and_then(|()| OTHER_LOG_NAMES.into_iter().try_for_each(compare))
+        self.choose_among_names(config)
+            .and_then(|()| self.prefer_longer_twin(config))
             .map_err(|error| DiskError::new(FileId { database, kind }, Operation::Open, error))
     }
 
-    /// The overwritten log keeps its second name, and so is judged like any other rival.
+    fn choose_among_names(&self, config: Config) -> io::Result<()> {
+        (OTHER_LOG_NAMES.into_iter()).try_for_each(|it| self.compare_log_with(it, config))
+    }
+
+    /// Only the records decide. A tool that restores a file may give it any time.
     fn prefer_longer_twin(&self, config: Config) -> io::Result<()> {
-        let (folder, log) = (self.copy_folder(config.database), FileKind::Log.name());
-        let reach = |name| match read_contents_with(&folder, name, config) {
-            Ok(Contents::Log(end, _)) => Some((end.last.epoch, end.position)),
+        let folder = self.copy_folder(config.database);
+        let [twin, log] = [TWIN_NAME, FileKind::Log.name()].map(|it| folder.join(it));
+        let read = |name| match read_contents_with(&folder, name, config) {
+            Ok(Contents::Log(end, history)) => Some(((end.last.epoch, end.position), history)),
             _ => None,
         };
-        if has_changed_without_twin(&folder)
-            && let Some((of_twin, of_log)) = reach(TWIN_NAME).zip(reach(log))
-            && of_twin > of_log
+        // The opening itself fills a log that is gone, and judges one that cannot be read.
+        if twin.exists()
+            && log.exists()
+            && let Some((twin_reach, in_twin)) = read(TWIN_NAME)
+            && let Some((log_reach, in_log)) = read(FileKind::Log.name())
         {
-            let twin = folder.join(TWIN_NAME);
-            tracing::warn!(
-                "{} has more than the log, and takes its place",
-                twin.display()
-            );
-            fs::rename(twin, folder.join(log))?;
-            sync(&folder)?;
+            match twin_reach.cmp(&log_reach) {
+                Ordering::Equal => {}
+                Ordering::Less => _ = mark_twin_outdated(&folder),
+                Ordering::Greater if in_twin.includes(&in_log) => {
+                    copy_blocks(&twin, &log)?;
+                    tracing::warn!("{} has supplied what the log lacked", twin.display());
+                }
+                // The log keeps its second name, and so is judged like any other rival.
+                Ordering::Greater => {
+                    tracing::warn!(
+                        "{} has more than the log, and takes its place",
+                        twin.display()
+                    );
+                    fs::rename(twin, log)?;
+                    sync(&folder)?;
+                    self.choose_among_names(config)?;
+                }
+            }
         }
         Ok(())
     }
@@ -104,6 +122,24 @@ impl SetAside {
         }
         sync(&folder)
     }
+}
+
+/// Writes the twin's blocks over the log's, but for its blank ones: a short or new twin lacks old log.
+fn copy_blocks(twin: &Path, log: &Path) -> io::Result<()> {
+    let twin = File::open(twin)?;
+    let length = twin.metadata()?.len();
+    let mut twin = BufReader::with_capacity(1 << 20, twin);
+    let log = File::options().read(true).write(true).open(log)?;
+    let (mut block, mut old) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
+    for offset in (0..length / BLOCK_BYTES as u64).map(|it| it * BLOCK_BYTES as u64) {
+        twin.read_exact(&mut block)?;
+        if block != [0; BLOCK_BYTES]
+            && (log.read_exact_at(&mut old, offset).is_err() || old != block)
+        {
+            log.write_all_at(&block, offset)?;
+        }
+    }
+    log.sync_data()
 }
 
 fn are_equal(first: &Path, second: &Path) -> io::Result<bool> {

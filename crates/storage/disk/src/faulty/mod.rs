@@ -37,7 +37,7 @@ pub use unsynced::CutWrite;
 use crate::block::{SharedBlock, Span};
 use crate::{
     BLOCK_BYTES, Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, Operation,
-    ReadPath, SegmentName,
+    ReadPath, SegmentName, TwinNeed, TwinRoom,
 };
 use cache::Cache;
 use change::WriteId;
@@ -305,6 +305,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
 
     fn read_path(&self) -> ReadPath {
         self.inner.read_path()
+    }
+
+    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
+        self.inner.keep_twin(database, need)
     }
 
     fn space(&self) -> Option<DiskSpace> {

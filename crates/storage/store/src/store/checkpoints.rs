@@ -55,6 +55,7 @@ pub(super) struct Checkpoints {
     only_makes_room: bool,
     /// Set by the first tick that sees changes beyond the checkpoint.
     due_at: Option<Duration>,
+    short_twin_bytes: Option<u64>,
 }
 
 impl Checkpoints {
@@ -72,6 +73,7 @@ impl Checkpoints {
             saving_seed: false,
             only_makes_room: false,
             due_at: None,
+            short_twin_bytes: None,
         }
     }
 
@@ -161,9 +163,24 @@ impl Store {
         self.applied().position - self.checkpoint().position
     }
 
+    /// While this is set, checkpoints come often enough for the twin's reserve to hold the log since the last.
+    pub fn set_short_twin(&mut self, reserve_bytes: Option<u64>) {
+        self.checkpoints.short_twin_bytes = reserve_bytes;
+    }
+
+    /// A copy that can make no checkpoint has the whole window.
+    pub(super) fn window_bytes(&self) -> u64 {
+        let is_stuck =
+            || self.is_recovering() || self.holds_checkpoints() || self.refused_write().is_some();
+        match self.checkpoints.short_twin_bytes.filter(|_| !is_stuck()) {
+            Some(bytes) => self.config.window_bytes().min(bytes * 3 / 4),
+            None => self.config.window_bytes(),
+        }
+    }
+
     /// A checkpoint begins at half the window, and writers wait at the whole.
     pub(super) fn is_checkpoint_late(&self) -> bool {
-        self.unsaved_bytes() > self.config.window_bytes() * 5 / 8
+        self.unsaved_bytes() > self.window_bytes() * 5 / 8
     }
 
     /// If the disk has lost its last roots, the log that is found at start can fill the ring, and
@@ -188,9 +205,8 @@ impl Store {
         }
         let unsaved = self.unsaved_bytes();
         let is_awaited = self.checkpoints.needs_snapshot && self.read_back_end().is_some();
-        let is_due = unsaved >= self.config.window_bytes() / 2
-            || (unsaved > 0 && self.is_draining())
-            || is_awaited;
+        let is_due =
+            unsaved >= self.window_bytes() / 2 || (unsaved > 0 && self.is_draining()) || is_awaited;
         let checkpoints = &mut self.checkpoints;
         if matches!(checkpoints.stage, Stage::Idle) && (checkpoints.requested || is_due) {
             checkpoints.requested = false;

@@ -72,7 +72,7 @@ impl Store {
 
     pub(super) fn has_room_to_apply(&self) -> bool {
         self.pager.has_room()
-            && self.unsaved_bytes() < self.config.window_bytes()
+            && self.unsaved_bytes() < self.window_bytes()
             && self.may_recycle_more()
     }
 
