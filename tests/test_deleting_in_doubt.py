@@ -17,7 +17,7 @@ DISK_MIB = 160
 
 @unittest.skipUnless(os.geteuid() == 0, "small disks need root")
 class DeletingInDoubt(AccountSteps, ArchiveCase):
-    def restore_fill_and_delete(self, another_program_fills: bool = True) -> None:
+    def restore_fill_and_delete(self) -> None:
         self.flush()
         self.cluster.stop()
         self.cluster = self.restore("new")
@@ -32,9 +32,8 @@ class DeletingInDoubt(AccountSteps, ArchiveCase):
         for size in (2_000_000, 100_000, 5_000):
             while delivery_code(self.cluster.living(), USER, size) == 250:
                 pass
-        if another_program_fills:
-            for node in self.cluster.nodes:
-                small_disks.fill(node)
+        for node in self.cluster.nodes:
+            small_disks.fill(node)
         session = self.cluster.living().imap(USER)
         session.ok("SELECT INBOX")
         session.ok(r"STORE 1:* +FLAGS.SILENT (\Deleted)")
@@ -48,11 +47,11 @@ class DeletingInDoubt(AccountSteps, ArchiveCase):
 
     def test_it_frees_room_in_a_cluster_that_never_had_a_hold(self) -> None:
         self.start(databases=1, users=2)
-        self.restore_fill_and_delete(another_program_fills=False)
+        self.restore_fill_and_delete()
         wait_until(lambda: delivery_code(self.cluster.living(), USER, 2_000_000) == 250, "room for new mail")
 
     def test_it_frees_room_in_a_cluster_that_has_had_a_hold_too(self) -> None:
         self.start(databases=1, users=2)
         self.order("hold place", HELD)
-        self.restore_fill_and_delete(another_program_fills=False)
+        self.restore_fill_and_delete()
         wait_until(lambda: delivery_code(self.cluster.living(), USER, 2_000_000) == 250, "room for new mail")

@@ -1,5 +1,7 @@
 """Deleted mail leaves the log of a database that gets no more mail."""
 
+from collections.abc import Callable
+
 from harness import mail
 from harness.case import ClusterCase
 from harness.clock import HOUR, Clock
@@ -15,6 +17,12 @@ class IdleDatabase(ClusterCase):
         self.cluster.wait_healthy()
 
     def test_a_deleted_accounts_mail_leaves_every_file_within_hours(self) -> None:
+        self.delete_and_wait(HOUR, lambda: None)
+
+    def test_so_it_does_if_the_nodes_restart_twice_an_hour(self) -> None:
+        self.delete_and_wait(HOUR // 2, self.restart_all)
+
+    def delete_and_wait(self, step_seconds: int, before_each_step: Callable[[], None]) -> None:
         self.start(databases=1, users=2).wait_healthy()
         clock = Clock(self.folder)
         for node in self.cluster.nodes:
@@ -33,13 +41,14 @@ class IdleDatabase(ClusterCase):
         self.assertLessEqual({"log", "twin"}, holders())
         self.cluster.command("user delete", address(0)).check_returncode()
 
-        def is_gone_an_hour_later() -> bool:
+        def is_gone_a_step_later() -> bool:
             if not holders():
                 return True
-            clock.jump_monotonic(HOUR)
+            before_each_step()
+            clock.jump_monotonic(step_seconds)
             return False
 
-        wait_until(is_gone_an_hour_later, lambda: f"the mail to leave {holders()}", 180, pause=3)
+        wait_until(is_gone_a_step_later, lambda: f"the mail to leave {holders()}", 180, pause=3)
         self.restart_all()
         bodies = self.cluster.living().imap(address(1)).bodies().values()
         self.assertEqual([mail.without_trace(it) for it in bodies], [kept])

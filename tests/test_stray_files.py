@@ -1,7 +1,6 @@
 """Mail lies where no map or list of disks says that it does."""
 
 import shutil
-import unittest
 
 from harness.disk import Pages, holding
 from harness.node_disks import NodeDisksCase
@@ -9,8 +8,6 @@ from harness.system import wait_until
 
 
 class Strays(NodeDisksCase):
-    # Known issue: only `verify` reads beyond the last page.
-    @unittest.expectedFailure
     def test_the_scrubber_erases_a_page_that_landed_beyond_the_last(self) -> None:
         self.new_cluster(databases=1, users=1)
         self.start_with_mail()

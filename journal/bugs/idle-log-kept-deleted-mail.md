@@ -8,7 +8,7 @@
 
 **Fix.** Each copy [zeroes log that is over an hour old](../zeroing-old-log.md), and its twin with it.
 
-**Cost.** A quiet database writes its log a second time, at 1 MiB/s a copy, and up to a whole ring an hour after each start. Its log reaches back two hours at most, so a page that all
-three disks lose later can come only from the archive. A node that restarts more often than hourly zeroes nothing.
+**Cost.** A quiet database writes its log a second time, at 1 MiB/s a copy. Its log reaches back two hours at most, so a page that all
+three disks lose later can come only from the archive.
 
 **Tests.** `test_old_log`, and `kept_log::old_log` in the simulator.

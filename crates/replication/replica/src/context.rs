@@ -306,7 +306,8 @@ impl Context {
     }
 
     pub fn room(&self) -> Room {
-        self.no_room().map_or_else(|| self.space.room(), Err)
+        self.no_room()
+            .map_or_else(|| self.space.room(self.store.config().database), Err)
     }
 
     fn twin_room(&self) -> (TwinRoom, u64) {

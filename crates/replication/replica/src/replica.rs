@@ -410,7 +410,9 @@ impl Replica {
         body: impl FnOnce(&mut dyn WritePages) -> Result<T, E>,
     ) -> Result<T, E> {
         self.cx.note_footprint();
-        self.cx.store.limit_growth(self.room().ok());
+        let growth = self.room().ok();
+        let is_full = growth == Some(0) && self.cx.space.is_full();
+        (self.cx.store).limit_growth(growth.filter(|_| !is_full), is_full);
         self.cx.store.write(job, body)
     }
 

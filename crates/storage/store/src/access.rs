@@ -48,6 +48,12 @@ pub trait WritePages: ReadPages {
         Some(u64::MAX)
     }
 
+    /// The disk is full, but the files have the blocks to take data into the pages that much
+    /// deleting has freed. That holds even if [`Self::growth_limit`] is `None`.
+    fn may_refill(&self) -> bool {
+        false
+    }
+
     /// Whether the page is known to be damaged or missing. It reads nothing.
     fn is_pending(&self, _page: PageId) -> bool {
         false

@@ -139,15 +139,17 @@ pub(crate) struct Transaction<'a> {
     pub view: View<'a>,
     drafts: BTreeMap<PageId, Draft>,
     growth_limit: Option<u64>,
+    may_refill: bool,
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(view: View<'a>, growth_limit: Option<u64>) -> Self {
+    pub fn new(view: View<'a>, growth_limit: Option<u64>, may_refill: bool) -> Self {
         let drafts = BTreeMap::new();
         Self {
             view,
             drafts,
             growth_limit,
+            may_refill,
         }
     }
 
@@ -221,6 +223,10 @@ impl WritePages for Transaction<'_> {
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
         self.draft(page, None)?;
         Ok(self.payload_mut(page))
+    }
+
+    fn may_refill(&self) -> bool {
+        self.may_refill
     }
 
     fn growth_limit(&self) -> Option<u64> {

@@ -37,6 +37,26 @@ pub(crate) struct Root {
     /// See [`crate::Store::is_refilling`]. Unless it is zero, it follows the other fields, where older builds do not look.
     #[serde(skip)]
     pub refill_goal: Epoch,
+    /// Unless it is the default, it follows the refill goal.
+    #[serde(skip)]
+    pub old_log: OldLog,
+}
+
+/// How far the zeroing of old log has come. It is saved so that restarts do not put it off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OldLog {
+    /// A checkpoint's position.
+    pub noted: Option<Position>,
+    /// For how long the copy has run since it noted that.
+    pub noted_for_ms: u32,
+    /// The log before this is old.
+    pub old_before: Position,
+    pub zeroed_before: Position,
+    /// What lies before this was zeroed in an earlier period, and is due to be zeroed again.
+    pub repeat_before: Position,
+    pub zeroed_twice_before: Position,
+    /// Since all old log was last zeroed anew.
+    pub periods: u8,
 }
 
 impl Root {
@@ -53,6 +73,7 @@ impl Root {
             older_map: None,
             marks: vec![Position::START],
             refill_goal: Epoch(0),
+            old_log: OldLog::default(),
         }
     }
 
@@ -98,6 +119,9 @@ impl Root {
     pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
         let file = config.file(FileKind::Root);
         let (bytes, _) = match self.refill_goal {
+            goal if self.old_log != OldLog::default() => {
+                envelope::encode(&(self, goal, self.old_log), envelope::ROOT, config.identity)
+            }
             Epoch(0) => envelope::encode(self, envelope::ROOT, config.identity),
             goal => envelope::encode(&(self, goal), envelope::ROOT, config.identity),
         };
@@ -118,6 +142,13 @@ impl Root {
     }
 
     fn decode(whole: &[u8]) -> Result<Self, Damage> {
+        if let Ok((root, refill_goal, old_log)) = envelope::decode(whole) {
+            return Ok(Self {
+                refill_goal,
+                old_log,
+                ..root
+            });
+        }
         match envelope::decode(whole) {
             Ok((root, refill_goal)) => Ok(Self {
                 refill_goal,

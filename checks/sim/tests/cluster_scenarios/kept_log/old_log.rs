@@ -69,3 +69,22 @@ fn the_log_of_a_page_that_no_disk_takes_stays() {
     restart(&mut cluster, &NODES);
     cluster.finish();
 }
+
+#[test]
+fn zeros_that_a_disk_has_dropped_are_written_again() {
+    let mut cluster = Cluster::calm_with_short_lived_log(0);
+    let (node, log) = (NODES[0], cluster.file(FileKind::Log));
+    deliver_long(&mut cluster, COLD..COLD + 2);
+    let read = cluster
+        .disk(node)
+        .inner()
+        .read_new(log, 0, 1, LONG as usize / 2);
+    let mail = [read.unwrap().0.remove(0).into()];
+    idle(&mut cluster);
+    assert_eq!(bytes_in_ring(&cluster, node), 0);
+    cluster.disk(node).inner().write(log, 0, &mail).unwrap();
+    assert!(bytes_in_ring(&cluster, node) > 0);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(bytes_in_ring(&cluster, node), 0);
+    cluster.finish();
+}

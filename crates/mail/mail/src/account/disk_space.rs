@@ -27,6 +27,8 @@ pub(crate) const STEP_BYTES: u64 = 2 << 20;
 /// What an account may have of each without regard to the disk.
 const EXEMPT_KEYWORD_BYTES: u64 = 64 << 10;
 const EXEMPT_NAME_BYTES: u64 = 16 << 10;
+/// On a full disk, this much of the free pages is kept for deleting.
+const KEPT_FREE_BYTES: u64 = 8 << 20;
 /// Bounds the work of each delivery. Any beyond these rely on pausing.
 const MAX_BOOKINGS_COUNTED: usize = 1024;
 
@@ -85,9 +87,13 @@ fn require_times(pages: &mut dyn WritePages, bytes: u64, factor: u64) -> Result<
     if bytes == 0 {
         return Ok(());
     }
-    let growth = pages.growth_limit().ok_or(Refusal::NoRoom)?;
+    let (growth, kept_bytes) = match pages.growth_limit() {
+        Some(growth) => (growth, 0),
+        None if pages.may_refill() => (0, KEPT_FREE_BYTES),
+        None => return Err(Refusal::NoRoom.into()),
+    };
     let needed = booked_bytes(pages)?.saturating_add(bytes);
-    let needed = needed.saturating_mul(factor);
+    let needed = needed.saturating_mul(factor).saturating_add(kept_bytes);
     match needed <= growth || needed - growth <= free_bytes(pages)? {
         true => Ok(()),
         false => Err(Refusal::NoRoom.into()),

@@ -105,6 +105,10 @@ impl<Pages: WritePages + ?Sized> WritePages for Meter<'_, Pages> {
         self.pages.overwrite(page)
     }
 
+    fn may_refill(&self) -> bool {
+        self.pages.may_refill()
+    }
+
     fn growth_limit(&self) -> Option<u64> {
         self.pages.growth_limit()
     }

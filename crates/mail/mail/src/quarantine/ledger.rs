@@ -111,6 +111,10 @@ impl WritePages for Fenced<'_> {
         self.pages.overwrite(page)
     }
 
+    fn may_refill(&self) -> bool {
+        self.pages.may_refill()
+    }
+
     fn growth_limit(&self) -> Option<u64> {
         self.pages.growth_limit()
     }

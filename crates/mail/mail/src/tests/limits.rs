@@ -157,7 +157,7 @@ fn open_uploads_share_a_bound_and_give_it_back_when_they_end_or_expire() {
 fn without_room_to_grow_new_mail_takes_only_free_pages_however_scattered() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     (0..400).for_each(|_| _ = lone.must(ANN, append(message(10_000))));
-    lone.store.limit_growth(Some(0));
+    lone.store.limit_growth(Some(0), false);
     assert_eq!(
         lone.change(ANN, append(message(50_000))),
         Err(Refusal::NoRoom)
@@ -181,7 +181,7 @@ fn a_long_change_that_finds_no_room_leaves_its_mailbox_open_and_unchanged() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     lone.fill(inbox, 100);
     lone.stride = Stride::SHORTEST;
-    lone.store.limit_growth(Some(10_000));
+    lone.store.limit_growth(Some(10_000), false);
     let before = lone.open(ANN, INBOX);
     for change in [
         copy(inbox, set(EVERY), INBOX, false),
@@ -190,7 +190,7 @@ fn a_long_change_that_finds_no_room_leaves_its_mailbox_open_and_unchanged() {
         assert_eq!(lone.change(ANN, change), Err(Refusal::FoundNoRoom));
         assert_eq!(lone.open(ANN, INBOX), before);
     }
-    lone.store.limit_growth(None);
+    lone.store.limit_growth(None, false);
     assert_eq!(lone.change(ANN, append(message(1))), Err(Refusal::NoRoom));
     assert_can_flag_move_and_delete(&mut lone, inbox);
     lone.must(ANN, Change::DeleteAccount);
@@ -216,7 +216,7 @@ fn the_space_that_a_long_change_will_take_is_given_to_no_other_change() {
         store(inbox, set(EVERY), FlagEdit::Add, keyword(30_000)),
     );
     lone.restart(CACHE_BYTES);
-    lone.store.limit_growth(Some(4 * MIB));
+    lone.store.limit_growth(Some(4 * MIB), false);
     assert_eq!(lone.change(BOB, piece_of(0)), Err(Refusal::NoRoom));
     lone.call(&call).unwrap();
     lone.must(BOB, piece_of(0));
@@ -231,7 +231,7 @@ fn a_large_change_pauses_on_a_full_disk_until_deleting_makes_room() {
         &mut lone,
         store(inbox, set(EVERY), FlagEdit::Add, keyword(30_000)),
     );
-    lone.store.limit_growth(None);
+    lone.store.limit_growth(None, false);
     let before = lone.allocated();
     assert_eq!(lone.call(&call), Err(Refusal::NoRoom));
     assert_eq!(lone.allocated(), before);
@@ -246,7 +246,7 @@ fn a_large_change_pauses_on_a_full_disk_until_deleting_makes_room() {
 #[test]
 fn an_account_that_never_had_mail_takes_no_page_of_a_full_disk() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    lone.store.limit_growth(None);
+    lone.store.limit_growth(None, false);
     let subscribe = Change::Subscribe { name: INBOX.into() };
     for change in [create_folder("Trash"), subscribe] {
         assert_eq!(lone.change(BOB, change), Err(Refusal::NoRoom));
@@ -258,7 +258,7 @@ fn an_account_that_never_had_mail_takes_no_page_of_a_full_disk() {
 fn an_account_can_add_only_a_few_names_and_keywords_to_a_full_disk() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     lone.fill(inbox, 3000);
-    lone.store.limit_growth(None);
+    lone.store.limit_growth(None, false);
     let before = allocated_bytes(&mut lone);
     for edit in [FlagEdit::Add, FlagEdit::Replace] {
         let change = store(inbox, set(1..=10), edit, keyword(120));

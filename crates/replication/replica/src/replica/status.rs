@@ -26,7 +26,10 @@ impl Replica {
             pages_rejected: store.rejected().len(),
             kept_log: self.repair.retention.status().clone(),
             sweeping: self.repair.patrol.is_sweeping(),
-            scrubbed: (store.bookmark().0, store.page_count()),
+            scrubbed: (
+                store.bookmark().0.min(store.page_count()),
+                store.page_count(),
+            ),
             verified: store.check_progress(),
             disk_lies: cx.disk_lies,
             pages_pending: store.pending().union_len(store.rejected()),

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | more than the margin and the rings' growth | is taken |
 //! | at least half the margin | is taken where deleted mail has left pages free |
+//! | less, but the copy has its whole ring and its reserves | the same, once much has been deleted |
 //! | less | is told to try again |
 
 mod footprint;
@@ -31,6 +32,7 @@ const MIB: u64 = 1 << 20;
 const MIN_GROWTH_BYTES: u64 = 2 * MIB;
 /// No single change needs more.
 const MAX_GROWTH_BYTES: u64 = 64 << 30;
+const FINE_STEPS_FROM_BYTES: u64 = 128 * MIB;
 /// On all but the smallest disks, the margin has this much, and more for each copy.
 const MIN_MARGIN_BYTES: u64 = 64 * MIB;
 /// The most pages that a copy's uncommitted changes can add.
@@ -63,6 +65,14 @@ pub enum NoRoom {
 /// Enough to be worth a switchover. Disks of one size fill together, and must not cause one.
 pub(crate) fn is_ample(room: Room) -> bool {
     room.is_ok_and(|growth_bytes| growth_bytes >= 4 * MIN_GROWTH_BYTES)
+}
+
+/// Down to a power of two. Half of a large room would be too much to hold back, so that has finer steps.
+fn rounded(bytes: u64) -> u64 {
+    match 1 << bytes.max(1).ilog2() {
+        power @ ..FINE_STEPS_FROM_BYTES => power,
+        power => bytes - bytes % (power / 8),
+    }
 }
 
 /// The rows of the table above.
@@ -98,7 +108,7 @@ impl fmt::Display for SpaceReport {
                 },
                 "is taken only where deleted mail has left room",
             ),
-            Fullness::Full => ("full", "is refused"),
+            Fullness::Full => ("full", "is refused until much mail has been deleted"),
         };
         write!(
             f,
@@ -243,7 +253,7 @@ impl SpaceGauge {
         let last = state.copies.insert(database, footprint);
         state.assess();
         if last.is_some_and(|it| it.twin != footprint.twin)
-            && (state.twins.get(&database)).is_some_and(|&it| it != TwinRoom::Ample)
+            && (state.twins.get(&database)).is_some_and(|it| it.0 != TwinRoom::Ample)
         {
             return true;
         }
@@ -259,14 +269,20 @@ impl SpaceGauge {
         })
     }
 
-    /// Rounded down to a power of two, so that a passive seldom has news of it for its active.
-    pub(crate) fn room(&self) -> Room {
+    pub(crate) fn is_full(&self) -> bool {
+        self.report()
+            .is_some_and(|it| it.fullness == Fullness::Full)
+    }
+
+    /// Rounded down, so that a passive seldom has news of it for its active.
+    pub(crate) fn room(&self, database: DatabaseId) -> Room {
         let Some(report) = self.report() else {
             return AMPLE_ROOM;
         };
         match report.fullness {
-            Fullness::Normal => Ok(MAX_GROWTH_BYTES.min(1 << report.spare_bytes.max(1).ilog2())),
+            Fullness::Normal => Ok(MAX_GROWTH_BYTES.min(rounded(report.spare_bytes))),
             Fullness::NearlyFull => Ok(0),
+            Fullness::Full if self.state.lock().has_reserves(database) => Ok(0),
             Fullness::Full => Err(NoRoom::DiskFull),
         }
     }
@@ -292,6 +308,23 @@ impl State {
 
     fn holding(&self, file: FileId) -> Holding {
         self.files.get(&file).copied().unwrap_or_default()
+    }
+
+    /// Whether the copy needs no further block to put mail into free pages, and to delete it again.
+    fn has_reserves(&self, database: DatabaseId) -> bool {
+        let Some((disk, footprint)) = self.disk.zip(self.copies.get(&database)) else {
+            return false;
+        };
+        // Deleting may have used the room for flags. Free pages now stand in for it.
+        let least = Reserve {
+            max_flag_bytes: 0,
+            has_whole_ring: true,
+            ..self.reserve(disk).low()
+        };
+        FileKind::ALL.into_iter().all(|kind| {
+            self.holding(FileId { database, kind }).reserved_bytes
+                >= footprint.wanted_bytes(kind, least)
+        })
     }
 
     /// The files whose reserve is due to be topped up, and to what size.

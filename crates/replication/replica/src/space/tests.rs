@@ -97,7 +97,7 @@ fn opening_a_large_copy_does_not_make_its_disk_look_full() {
         ..new_copy(64 * MIB)
     };
     assert!(gauge.note_footprint(DatabaseId(0), footprint));
-    assert!(is_ample(gauge.room()));
+    assert!(is_ample(gauge.room(DatabaseId(0))));
 }
 
 #[test]
@@ -107,10 +107,10 @@ fn pages_count_before_they_are_written_and_before_the_next_sample() {
     let mut footprint = new_copy(8 * MIB);
     gauge.note_footprint(DatabaseId(0), footprint);
     gauge.sample(&disk);
-    assert_eq!(gauge.room(), Ok(32 * MIB));
+    assert_eq!(gauge.room(DatabaseId(0)), Ok(32 * MIB));
     footprint.page_bytes = gauge.spare_bytes().unwrap();
     gauge.note_footprint(DatabaseId(0), footprint);
-    assert_eq!(gauge.room(), Ok(0));
+    assert_eq!(gauge.room(DatabaseId(0)), Ok(0));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn every_file_can_be_written_after_another_program_has_filled_the_disk() {
     gauge.sample(&disk);
     disk.set_capacity(Some(disk.used_bytes()));
     gauge.sample(&disk);
-    assert_eq!(gauge.room(), Err(NoRoom::DiskFull));
+    assert_eq!(gauge.room(DatabaseId(0)), Err(NoRoom::DiskFull));
     for kind in FileKind::ALL {
         let (file, data) = (FileId { database, kind }, [Buffer::zeroed(64 << 10).into()]);
         assert_eq!(disk.length(file), Ok(0));

@@ -193,6 +193,15 @@ async fn a_scrub_that_is_due_outlasts_a_restart_and_is_done_once() {
 
 #[tokio::test]
 async fn what_a_killed_uploader_left_in_a_folder_is_removed() {
+    assert_leftovers_are_pruned_within(ROUND_OF_UPKEEP).await;
+}
+
+#[tokio::test]
+async fn an_uploader_that_runs_for_only_ten_minutes_prunes() {
+    assert_leftovers_are_pruned_within(Duration::from_secs(600)).await;
+}
+
+async fn assert_leftovers_are_pruned_within(time: Duration) {
     let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::new());
     let bucket = Bucket::open(&format!("file://{}", folder.path().display())).unwrap();
     rig.history = owner(bucket, description(1, 1));
@@ -208,7 +217,7 @@ async fn what_a_killed_uploader_left_in_a_folder_is_removed() {
         .unwrap();
     std::fs::File::create(&under_way).unwrap();
     tokio::time::pause();
-    sleep(ROUND_OF_UPKEEP).await;
+    sleep(time).await;
     assert_eq!(
         [old, under_way].map(|it| it.try_exists().unwrap()),
         [false, true]

@@ -42,7 +42,7 @@ pub struct Archiver<C> {
     /// It is taken under the copy's lock.
     pub(super) stalls: Mutex<Stalls>,
     /// It outlasts a session, so that frequent changes of the uploader do not put upkeep off for ever.
-    pub(super) last_upkeep: Mutex<Instant>,
+    pub(super) last_upkeep: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -126,7 +126,7 @@ impl<C: LiveCopy> Archiver<C> {
             settings,
             state: Mutex::default(),
             stalls: Mutex::default(),
-            last_upkeep: Mutex::new(Instant::now()),
+            last_upkeep: Mutex::default(),
         }
     }
 

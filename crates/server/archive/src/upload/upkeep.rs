@@ -51,7 +51,8 @@ impl<C: LiveCopy> Archiver<C> {
         // The next round reports any problem.
         _ = self.correct_future_times(timeline, Reach::Recent).await;
         loop {
-            let waited = self.last_upkeep.lock().elapsed();
+            // A process's first round is overdue, or one that restarts often would make none.
+            let waited = (self.last_upkeep.lock()).map_or(CONFIRM_EVERY, |it| it.elapsed());
             sleep(CONFIRM_EVERY.saturating_sub(waited).max(MIN_UPKEEP_DELAY)).await;
             let round = async {
                 // First, since an archive that is full is never found to be whole.
@@ -78,7 +79,7 @@ impl<C: LiveCopy> Archiver<C> {
                 Ok(())
             };
             self.note(Task::Upkeep, &round.await);
-            *self.last_upkeep.lock() = Instant::now();
+            *self.last_upkeep.lock() = Some(Instant::now());
         }
     }
 

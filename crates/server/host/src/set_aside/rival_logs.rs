@@ -41,8 +41,8 @@ impl SetAside {
             _ => None,
         };
         // The opening itself fills a log that is gone, and judges one that cannot be read.
-        if twin.exists()
-            && log.exists()
+        if matches!(twin.try_exists(), Ok(true))
+            && log.try_exists()?
             && let Some((twin_reach, in_twin)) = read(TWIN_NAME)
             && let Some((log_reach, in_log)) = read(FileKind::Log.name())
         {
@@ -125,6 +125,10 @@ impl SetAside {
 }
 
 /// Writes the twin's blocks over the log's, but for its blank ones: a short or new twin lacks old log.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "a crash leaves the twin, and the next opening goes on"
+)]
 fn copy_blocks(twin: &Path, log: &Path) -> io::Result<()> {
     let twin = File::open(twin)?;
     let length = twin.metadata()?.len();

@@ -190,7 +190,7 @@ impl Twin {
         for piece in spare.take(MAX_FREED_PIECES_A_SAMPLE) {
             let turn = self.outdated_from.lock();
             if !self.pieces.lock().written.contains(&piece) {
-                self.give_up(twin, need, piece)?;
+                self.give_up(twin, piece)?;
             }
             MutexGuard::unlock_fair(turn);
         }
@@ -212,7 +212,7 @@ impl Twin {
     }
 
     /// The zeros reach the device first, since a file system erases nothing.
-    fn give_up(&self, twin: &Handle, need: &TwinNeed, piece: u64) -> io::Result<()> {
+    fn give_up(&self, twin: &Handle, piece: u64) -> io::Result<()> {
         let bytes = piece..twin.length()?.min(piece + PIECE_BYTES);
         if !bytes.is_empty() && !twin.is_hole(bytes.clone()) {
             let zeros = Buffer::zeroed((bytes.end - piece) as usize);

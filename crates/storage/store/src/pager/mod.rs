@@ -49,6 +49,8 @@ pub(crate) struct Pager {
     cache: Tenant,
     pub map: FlushMap,
     pub applied: LogPoint,
+    /// The page file's length, when it was last looked at.
+    pub seen_file_bytes: u64,
     /// The pages that the next checkpoint's delta must list.
     changed: BTreeSet<PageId>,
     backlog: Backlog,
@@ -73,6 +75,7 @@ pub(crate) struct Diverged;
 impl Pager {
     pub fn new(config: Config, cache: Tenant, image: MapImage) -> Self {
         Self {
+            seen_file_bytes: 0,
             config,
             cache,
             map: image.map,
@@ -96,6 +99,7 @@ impl Pager {
     ///
     /// If the ring has all of them, only the last writes were lost, and the read-back finds that.
     pub fn note_file_length(&mut self, bytes: u64, log_start: Position) {
+        self.seen_file_bytes = bytes;
         let first = (bytes / PAGE_BYTES as u64).min(self.map.page_count().into()) as u32;
         if bytes > 0 && (self.map.entries(PageId(first))).all(|(_, at)| at >= log_start) {
             return;

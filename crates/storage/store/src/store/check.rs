@@ -166,6 +166,7 @@ impl Store {
 
     /// The findings that still hold, now that the store has moved on.
     pub(super) fn weigh(&mut self, found: FileFindings) -> Vec<Finding> {
+        self.pager.seen_file_bytes = found.page_file_bytes;
         let (log_start, root) = (self.log_start(), &self.checkpoints.root);
         let in_log = found.in_log.into_iter().filter(|(at, _)| *at >= log_start);
         let mut findings: Vec<_> = in_log.map(|(_, finding)| finding).collect();
@@ -186,14 +187,16 @@ impl Store {
         findings
     }
 
+    /// A misdirected write may have landed beyond the last page that was meant to be written.
+    /// The file's length is as of the start, or the last check of the files.
+    pub fn pages_to_check(&self) -> u32 {
+        let in_file = self.pager.seen_file_bytes.div_ceil(PAGE_BYTES as u64);
+        self.page_count().max(in_file.min(MAX_PAGES.into()) as u32)
+    }
+
     pub(super) fn check_done(&mut self, found: FileFindings) {
-        // A misdirected write may have landed beyond the last page that was meant to be written.
-        let in_file = found
-            .page_file_bytes
-            .div_ceil(PAGE_BYTES as u64)
-            .min(MAX_PAGES.into());
-        let pages = self.page_count().max(in_file as u32);
         let findings = self.weigh(found);
+        let pages = self.pages_to_check();
         if let Some(check) = &mut self.check {
             check.stage = Stage::Pages;
             (check.report.pages, check.report.findings) = (pages, findings);

@@ -255,6 +255,7 @@ impl Store {
             root: Root {
                 read_back_from: self.read_back.oldest().unwrap_or(image.point.position),
                 bookmark: self.bookmark,
+                old_log: self.read_back.old_log(),
                 refill_goal: checkpoints.refill_goal,
                 ..last.successor(image.point, known_commit)
             },

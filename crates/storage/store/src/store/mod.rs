@@ -124,7 +124,7 @@ impl Store {
             recovered.root.read_back_from.min(image.point.position)..image.point.position;
         let mut store = Self {
             checked_map: recovered.root.map,
-            read_back: ReadBack::default(),
+            read_back: ReadBack::new(&recovered.root),
             map_read_back: MapReadBack::new(to_read_back.start.min(recovered.map_on_disk)),
             segments: recovered.segments,
             borrowed: Default::default(),

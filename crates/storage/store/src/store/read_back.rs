@@ -27,7 +27,7 @@ use roaring::RoaringBitmap;
 
 use super::Store;
 use crate::map::MapExtent;
-use crate::root::Root;
+use crate::root::{OldLog, Root};
 use crate::{Config, Position};
 
 /// The pages that changed between two checkpoints.
@@ -52,6 +52,17 @@ pub(super) struct ReadBack {
 }
 
 impl ReadBack {
+    pub fn new(root: &Root) -> Self {
+        Self {
+            zeroing: zeroing::Zeroing::new(root),
+            ..Self::default()
+        }
+    }
+
+    pub fn old_log(&self) -> OldLog {
+        self.zeroing.old_log
+    }
+
     pub fn add(&mut self, config: &Config, log: Range<Position>, pages: RoaringBitmap) {
         // New pages must not be read back early, along with those of old log.
         let may_join = !self.zeroing.is_noted(log.start)
@@ -163,7 +174,7 @@ impl Store {
     /// if any of them is unconfirmed or until [`Store::is_map_read_back`], and call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {
         let is_old =
-            (self.read_back.oldest()).is_some_and(|it| it < self.read_back.zeroing.old_before);
+            (self.read_back.oldest()).is_some_and(|it| it < self.read_back.old_log().old_before);
         if self.read_back.is_under_way || !(is_old || self.is_step_due(5)) {
             return None;
         }

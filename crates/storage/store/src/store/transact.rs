@@ -21,6 +21,7 @@ pub(super) struct Leader {
     /// Every uncommitted image, in the log's order.
     queue: VecDeque<(PageId, VerifiedPage)>,
     growth_limit: Option<u64>,
+    may_refill: bool,
 }
 
 impl Leader {
@@ -64,6 +65,7 @@ impl Store {
             newest: Images::default(),
             queue: VecDeque::new(),
             growth_limit: Some(u64::MAX),
+            may_refill: false,
         });
         Ok(())
     }
@@ -99,10 +101,10 @@ impl Store {
         }
     }
 
-    /// Sets what this epoch's next transactions get from [`WritePages::growth_limit`].
-    pub fn limit_growth(&mut self, bytes: Option<u64>) {
+    /// Sets what this epoch's next transactions get from [`WritePages::growth_limit`] and [`WritePages::may_refill`].
+    pub fn limit_growth(&mut self, bytes: Option<u64>, may_refill: bool) {
         if let Some(leader) = &mut self.leader {
-            leader.growth_limit = bytes;
+            (leader.growth_limit, leader.may_refill) = (bytes, may_refill);
         }
     }
 
@@ -193,7 +195,7 @@ impl Store {
             return Err(Interrupt::Wait.into());
         }
         let view = View::new(&self.pager, Some(&leader.newest), held);
-        let mut transaction = Transaction::new(view, leader.growth_limit);
+        let mut transaction = Transaction::new(view, leader.growth_limit, leader.may_refill);
         let value = match body(&mut transaction) {
             Ok(value) => value,
             Err(error) => {

@@ -67,7 +67,7 @@ impl Scrub {
     }
 
     pub fn advance(&mut self, cx: &mut Context, log: &mut LogPatrol) {
-        let (from, count) = (cx.store.bookmark().0, cx.store.page_count());
+        let (from, count) = (cx.store.bookmark().0, cx.store.pages_to_check());
         let mut may_read = |cx: &Context, bytes| cx.pacer.may_scrub(&mut self.turn, bytes, cx.now);
         match self.stage {
             Stage::Pages if self.reading.is_some() => {}

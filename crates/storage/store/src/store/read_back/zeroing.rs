@@ -4,8 +4,10 @@
 //! 2. Its pages and the map are read back, by the same rules as before the ring reuses log (I9).
 //! 3. A root is saved that no longer names the old log.
 //! 4. The old log is overwritten, a piece at a time, while the log's writer stands aside.
+//! 5. A disk may drop those writes, to the log or to its twin. So they are made again one period
+//!    later, and then once in many periods.
 //!
-//! The copy is then like one that was seeded at that position. After a restart it begins again.
+//! The copy is then like one that was seeded at that position.
 
 use std::time::Duration;
 
@@ -13,25 +15,69 @@ use candor_disk::BLOCK_BYTES;
 
 use crate::Position;
 use crate::log::{self, Stretch};
+use crate::root::{OldLog, Root};
 use crate::routine::Routine;
 use crate::store::{Finished, Store};
 
 /// Commits wait for the write of one piece.
 const PIECE_BYTES: u64 = 256 << 10;
+/// With the usual period, all old log is zeroed anew once a day.
+const PERIODS_A_REPEAT: u8 = 24;
+/// An idle copy makes no checkpoints of its own.
+const SAVES_A_PERIOD: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Zeroing {
-    /// A checkpoint's position, and when it was noted.
-    noted: Option<(Position, Duration)>,
-    /// The log before this is old.
-    pub old_before: Position,
+    pub old_log: OldLog,
     has_just_grown: bool,
-    zeroed_before: Position,
+    /// The time up to which `old_log` has aged.
+    aged_until: Option<Duration>,
 }
 
 impl Zeroing {
+    /// A copy that has fallen back on an earlier checkpoint begins again.
+    pub fn new(root: &Root) -> Self {
+        let is_possible = |it: &OldLog| {
+            let noted = it.noted.unwrap_or_default();
+            [
+                it.zeroed_twice_before,
+                it.repeat_before,
+                it.zeroed_before,
+                it.old_before,
+                noted,
+                root.checkpoint.position,
+            ]
+            .is_sorted()
+        };
+        Self {
+            old_log: Some(root.old_log).filter(is_possible).unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
     pub fn is_noted(&self, position: Position) -> bool {
-        self.noted.is_some_and(|(noted, _)| noted == position)
+        self.old_log.noted == Some(position)
+    }
+
+    fn age(&mut self, now: Duration, period: Duration, checkpoint: Position) {
+        let (it, last) = (
+            &mut self.old_log,
+            self.aged_until.replace(now).unwrap_or(now),
+        );
+        let passed_ms = now.as_millis().saturating_sub(last.as_millis());
+        it.noted_for_ms =
+            (it.noted_for_ms).saturating_add(passed_ms.try_into().unwrap_or(u32::MAX));
+        let noted = *it.noted.get_or_insert(checkpoint);
+        if u128::from(it.noted_for_ms) < period.as_millis() {
+            return;
+        }
+        it.periods = it.periods.saturating_add(1) % PERIODS_A_REPEAT;
+        if it.periods == 0 {
+            it.zeroed_twice_before = Position(0);
+        }
+        it.repeat_before = it.zeroed_before;
+        self.has_just_grown = noted > it.old_before;
+        (it.old_before, it.noted, it.noted_for_ms) = (noted, Some(checkpoint), 0);
     }
 }
 
@@ -49,28 +95,49 @@ impl Store {
         if !is_whole {
             return;
         }
-        let latest = (self.checkpoint().position, now);
-        let zeroing = &mut self.read_back.zeroing;
-        let noted = zeroing.noted.get_or_insert(latest);
-        if now.saturating_sub(noted.1) >= self.config.old_log_after {
-            zeroing.has_just_grown = noted.0 > zeroing.old_before;
-            zeroing.old_before = std::mem::replace(noted, latest).0;
-        }
+        let (period, checkpoint) = (self.config.old_log_after, self.checkpoint().position);
+        self.read_back.zeroing.age(now, period, checkpoint);
+        self.save_age();
 
         let in_ring_from = Position(self.rebuild_start().0.next_multiple_of(BLOCK_BYTES as u64));
-        let from = self.read_back.zeroing.zeroed_before.max(in_ring_from);
-        let old_before = self.read_back.zeroing.old_before;
-        if old_before <= from.max(Position::START)
-            || old_before > unneeded_before.min(self.read_back_from())
-            || !self.unconfirmed().is_empty()
-        {
+        let old_log = self.read_back.old_log();
+        let limit = unneeded_before.min(self.read_back_from());
+        let is_due = |from: Position, until: Position| {
+            from.max(in_ring_from).max(Position::START) < until && until <= limit
+        };
+        let is_first_pass = is_due(old_log.zeroed_before, old_log.old_before);
+        let (from, until) = match is_first_pass {
+            true => (old_log.zeroed_before, old_log.old_before),
+            false => (old_log.zeroed_twice_before, old_log.repeat_before),
+        };
+        if !is_due(from, until) || !self.unconfirmed().is_empty() {
             return;
         }
-        if self.checkpoints.root.first_boundary() < old_before {
-            self.give_up_log_before(old_before);
+        if self.checkpoints.root.first_boundary() < until {
+            self.give_up_log_before(until);
         } else if !self.log.is_writing() {
-            let from = from.block_start();
-            self.zero(from, old_before.min(from + PIECE_BYTES));
+            let from = from.max(in_ring_from).block_start();
+            let (to, old_log) = (
+                until.min(from + PIECE_BYTES),
+                &mut self.read_back.zeroing.old_log,
+            );
+            match is_first_pass {
+                true => old_log.zeroed_before = to,
+                false => old_log.zeroed_twice_before = to,
+            }
+            self.zero(from, to);
+        }
+    }
+
+    /// Once all is zeroed, only the end of a period is worth a checkpoint.
+    fn save_age(&mut self) {
+        let (saved, it) = (self.checkpoints.root.old_log, self.read_back.old_log());
+        let unsaved = Duration::from_millis(it.noted_for_ms.abs_diff(saved.noted_for_ms).into());
+        let has_work = saved.zeroed_twice_before < self.checkpoint().position;
+        let is_due = it.periods != saved.periods
+            || (has_work && unsaved >= self.config.old_log_after / SAVES_A_PERIOD);
+        if is_due && self.unsaved_bytes() == 0 && !self.is_behind_root() {
+            self.checkpoints.request_if_idle();
         }
     }
 
@@ -96,7 +163,6 @@ impl Store {
         let mut stretch = Stretch::of_zeros(from..to);
         self.log.complete(&mut stretch);
         self.log.stand_aside();
-        self.read_back.zeroing.zeroed_before = to;
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {
             Finished::LogMended(log::mend(&io, &config, stretch).await)
