@@ -31,7 +31,10 @@ fn spares_of(blocks: usize) -> Option<&'static Spares> {
 }
 
 /// A whole number of blocks, aligned for direct I/O.
-pub struct Buffer(Box<[Block]>);
+pub struct Buffer {
+    blocks: Box<[Block]>,
+    is_sparse: bool,
+}
 
 impl Buffer {
     /// Zeros: at least `bytes` of them, rounded up to whole blocks.
@@ -57,15 +60,30 @@ impl Buffer {
         buffer
     }
 
+    /// Asks a page file to keep only its first block, if all that follows is zeros. No copy of the
+    /// buffer asks that, and no bytes can.
+    pub fn make_sparse(&mut self) {
+        self.is_sparse = true;
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.is_sparse
+    }
+
+    fn new(blocks: Box<[Block]>) -> Self {
+        let is_sparse = false;
+        Self { blocks, is_sparse }
+    }
+
     fn fresh(bytes: usize) -> Self {
-        Self(vec![Block([0; BLOCK_BYTES]); bytes.div_ceil(BLOCK_BYTES)].into())
+        Self::new(vec![Block([0; BLOCK_BYTES]); bytes.div_ceil(BLOCK_BYTES)].into())
     }
 
     fn spare(bytes: usize) -> Option<Self> {
         spares_of(bytes.div_ceil(BLOCK_BYTES))?
             .lock()
             .pop()
-            .map(Self)
+            .map(Self::new)
     }
 
     /// A copy of whole, aligned blocks, which is not zeroed first. `None` is a block of zeros.
@@ -75,14 +93,14 @@ impl Buffer {
             let block = block.map_or(Ok(&ZEROS), Block::ref_from_bytes);
             all.extend_from_slice(slice::from_ref(block.expect("it lies in a buffer")));
         }
-        Self(all.into())
+        Self::new(all.into())
     }
 }
 
 impl Clone for Buffer {
     fn clone(&self) -> Self {
         let Some(mut buffer) = Self::spare(self.len()) else {
-            return Self(self.0.clone());
+            return Self::new(self.blocks.clone());
         };
         buffer.copy_from_slice(self);
         buffer
@@ -91,14 +109,14 @@ impl Clone for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Some(spares) = spares_of(self.0.len()) {
+        if let Some(spares) = spares_of(self.blocks.len()) {
             let mut spares = spares.lock();
-            let most = match self.0.len() {
+            let most = match self.blocks.len() {
                 PAGE_BLOCKS => SPARE_BYTES_OF_PAGES,
                 _ => SPARE_BYTES_A_SIZE,
             };
             if spares.len() * self.len() < most {
-                spares.push(std::mem::take(&mut self.0));
+                spares.push(std::mem::take(&mut self.blocks));
             }
         }
     }
@@ -108,7 +126,7 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.0.as_bytes()
+        self.blocks.as_bytes()
     }
 }
 
@@ -120,7 +138,7 @@ impl AsRef<[u8]> for Buffer {
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.0.as_mut_bytes()
+        self.blocks.as_mut_bytes()
     }
 }
 

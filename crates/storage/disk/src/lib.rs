@@ -37,7 +37,6 @@ pub use page_cache::ReadPath;
 pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
-pub use sparse::{SPARSE_MARK, sparse_mark};
 pub use twin::{TWIN_NAME, TwinNeed, TwinRoom, mark_twin_outdated};
 
 /// One data disk, which holds the files of many databases. Calls block.

@@ -7,25 +7,15 @@ use std::sync::Arc;
 use crate::handle::Handle;
 use crate::{BLOCK_BYTES, Buffer, FileId, FileKind};
 
-pub const SPARSE_MARK: &[u8] = b"the rest of this page is a hole.";
 const PAGE_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 /// Finding them takes about a tenth of a second. Beyond them, only the file's end gets a reserve.
 const MAX_SOUGHT_HOLES: usize = 100_000;
 
-/// A buffer is *sparse* if its first block ends with this, and all that follows is zeros. It names the
-/// page, which no sender of mail is told: a page of mail must keep its blocks, to be rewritten on a full disk.
-pub fn sparse_mark(page: u64) -> Vec<u8> {
-    [&page.to_le_bytes(), SPARSE_MARK].concat()
-}
-
 pub(crate) fn may_be_sparse(file: FileId, buffer: &Buffer) -> bool {
-    let Some((first, rest)) = buffer.split_at_checked(BLOCK_BYTES) else {
-        return false;
-    };
-    file.kind == FileKind::Pages
-        && first.ends_with(SPARSE_MARK)
+    buffer.is_sparse()
+        && file.kind == FileKind::Pages
         && buffer.len() as u64 == PAGE_BYTES
-        && rest.iter().all(|&byte| byte == 0)
+        && buffer[BLOCK_BYTES..].iter().all(|&byte| byte == 0)
 }
 
 /// The zeros reach the device before their blocks are given up, since a file system erases none.
@@ -38,8 +28,7 @@ pub(crate) fn write(
     let mut holes = Vec::new();
     for run in from.chunk_by(|a, b| !may_be_sparse(file, a) && !may_be_sparse(file, b)) {
         let end = offset + run.iter().map(|it| it.len() as u64).sum::<u64>();
-        let is_sparse = may_be_sparse(file, &run[0])
-            && run[0][..BLOCK_BYTES].ends_with(&sparse_mark(offset / PAGE_BYTES));
+        let is_sparse = may_be_sparse(file, &run[0]);
         let hole = is_sparse.then_some(offset + BLOCK_BYTES as u64..end);
         // A full disk has no blocks to fill a hole with.
         if hole.clone().is_some_and(|it| handle.is_hole(it)) {

@@ -24,6 +24,7 @@ mod root;
 mod routine;
 pub mod sabotage;
 mod set_aside;
+mod sparse;
 mod store;
 pub mod thin;
 mod waiting;
@@ -43,6 +44,7 @@ pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};
 pub use set_aside::{SetAsideCopy, SetAsideSnapshot, WantedPages};
+pub use sparse::{SPARSE_WORDS, make_sparse_if_marked, mark_sparse};
 pub use store::{
     CheckReport, Deleting, OpeningRetries, ReadErrorTimer, SegmentBytes, SegmentOutcome, Store,
 };

@@ -181,7 +181,7 @@ impl VerifiedPage {
             Ok(found) if found == expected.version => {
                 let fingerprint = Fingerprint::of(header(&image).envelope.checksum);
                 if !expected.fingerprint.refuses(fingerprint) {
-                    return Ok(Self(Arc::new(image)));
+                    return Ok(Self::new(image, expected.identity));
                 }
                 Damage::OtherHistory
             }
@@ -199,6 +199,11 @@ impl VerifiedPage {
     pub(crate) fn seal(mut image: Buffer, stamp: Stamp) -> Self {
         stamp.write(&mut image, Checksum::ZERO);
         envelope::seal(&mut image, envelope::PAGE, stamp.identity);
+        Self::new(image, stamp.identity)
+    }
+
+    fn new(mut image: Buffer, identity: Identity) -> Self {
+        crate::make_sparse_if_marked(&mut image, identity);
         Self(Arc::new(image))
     }
 

@@ -4,8 +4,7 @@
 //! store it sparsely. It counts as allocated, so a free page always has its blocks. The graveyard
 //! lists them in runs: the key has the first page, and the value their number.
 
-use candor_disk::{BLOCK_BYTES, sparse_mark};
-use candor_store::{PAGE_BYTES, PAYLOAD_BYTES, PageId, ReadPages, WritePages};
+use candor_store::{Identity, PageId, ReadPages, WritePages, mark_sparse};
 use candor_tree::space::{self, Extent, Usage, erase};
 use candor_tree::{Key, KeyRange, Progress, join};
 
@@ -16,8 +15,6 @@ use crate::schema::{keys, level, records};
 
 const RETURNING_LEVEL: u64 = 4;
 pub(crate) const RUN: u8 = 33;
-/// Where a page's first block ends, in its payload.
-const MARK_END: usize = PAYLOAD_BYTES - (PAGE_BYTES - BLOCK_BYTES);
 /// 8 MiB: about what new mail takes between two rounds of tidying.
 const SPARE_PAGES: u32 = 512;
 const TAKEN_BACK_STEP_PAGES: u32 = 64;
@@ -34,13 +31,16 @@ fn most_free_pages(usage: Usage) -> u32 {
 }
 
 /// Returns those of the pages that are free, as far as the database can spare them.
-pub(crate) fn give_back(pages: &mut dyn WritePages, ascending: &[PageId]) -> Result<()> {
+pub(crate) fn give_back(
+    pages: &mut dyn WritePages,
+    identity: Identity,
+    ascending: &[PageId],
+) -> Result<()> {
     // The caller is erasing these pages, which must not wait for a repair.
     let runs = unless_damaged(spare_runs(pages, ascending))?.unwrap_or_default();
     for page in runs.iter().flat_map(|it| it.pages()) {
         erase::allocate_at(pages, page)?;
-        let mark = sparse_mark(page.0.into());
-        pages.overwrite(page)?[MARK_END - mark.len()..MARK_END].copy_from_slice(&mark);
+        mark_sparse(pages.overwrite(page)?, identity, page);
     }
     for run in runs {
         records::insert(pages, TREE, &key(run.start), &u64::from(run.length))?;

@@ -145,8 +145,9 @@ impl Eraser {
         return_space: bool,
     ) -> Result<()> {
         self.next_step = served + STEP_EVERY;
+        let identity = replica.store().config().identity;
         let offer = |pages: &mut dyn WritePages, batch: &[PageId]| match return_space {
-            true => give_back(pages, batch),
+            true => give_back(pages, identity, batch),
             false => Ok(()),
         };
         if !self.freed.is_empty() {

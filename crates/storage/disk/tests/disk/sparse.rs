@@ -1,15 +1,9 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use candor_disk::{BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind, sparse_mark};
+use candor_disk::{BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind};
 
 const PAGE_BYTES: usize = 4 * BLOCK_BYTES;
-
-fn marked(page: u64) -> Buffer {
-    let (mut buffer, mark) = (Buffer::zeroed(PAGE_BYTES), sparse_mark(page));
-    buffer[BLOCK_BYTES - mark.len()..BLOCK_BYTES].copy_from_slice(&mark);
-    buffer
-}
 
 #[test]
 fn marked_pages_read_back_and_keep_one_block_while_unwritten_ones_get_their_reserve() {
@@ -17,9 +11,13 @@ fn marked_pages_read_back_and_keep_one_block_while_unwritten_ones_get_their_rese
     let disk = FileDisk::open(folder.path()).unwrap();
     let (database, kind) = (DatabaseId(0), FileKind::Pages);
     let file = FileId { database, kind };
-    // Of each four, one has a byte after its mark, and one has another page's mark, as mail may.
+    // Of each four, one has a byte after its first block, and one has only the bytes of a sparse one.
     let sparse_or_alike = |page: u64| {
-        let mut buffer = marked(page + u64::from(page % 4 == 2));
+        let mut buffer = Buffer::zeroed(PAGE_BYTES);
+        buffer[..BLOCK_BYTES].fill(1);
+        if page % 4 != 2 {
+            buffer.make_sparse();
+        }
         buffer[PAGE_BYTES - 1] = page.is_multiple_of(4).into();
         Arc::new(buffer)
     };

@@ -1,6 +1,7 @@
 //! Pages whose space has gone back to the file system.
 
-use candor_disk::{BLOCK_BYTES, SPARSE_MARK, sparse_mark};
+use candor_disk::{BLOCK_BYTES, Buffer};
+use candor_store::{SPARSE_WORDS, make_sparse_if_marked};
 
 use super::*;
 
@@ -24,11 +25,25 @@ fn emptied(level: u64) -> Trio {
     trio
 }
 
+fn is_sparse(trio: &mut Trio, page: PageId) -> bool {
+    let mut image = Buffer::padded(&trio.read_page(page));
+    make_sparse_if_marked(
+        &mut image,
+        trio.active().replica().store().config().identity,
+    );
+    image.is_sparse()
+}
+
+/// As much of a mark as anyone can know.
+fn guessed_mark(page: u64) -> Vec<u8> {
+    [&page.to_le_bytes(), SPARSE_WORDS].concat()
+}
+
 /// With the number of all pages.
 fn returned(trio: &mut Trio) -> (Vec<PageId>, u32) {
     trio.restart();
     let count = trio.active().replica().store().page_count();
-    let is_marked = |&page: &PageId| trio.read_page(page)[..BLOCK_BYTES].ends_with(SPARSE_MARK);
+    let is_marked = |&page: &PageId| is_sparse(trio, page);
     ((0..count).map(PageId).filter(is_marked).collect(), count)
 }
 
@@ -61,13 +76,12 @@ fn losing_one_costs_nothing_and_new_mail_takes_them_all_before_the_file_grows() 
     assert_eq!(trio.messages(BOB), MESSAGES as u64);
 }
 
-/// A known issue: each disk then gives up the rest of that page.
 #[test]
-fn mail_that_guesses_the_number_of_its_page_passes_for_a_returned_one() {
+fn mail_that_guesses_the_number_of_its_page_does_not_pass_for_a_returned_one() {
     let page_of = |length: usize, guess: PageId| {
         let mut trio = Trio::new();
         trio.change(ANN, create_accounts([ANN])).unwrap();
-        let body = [vec![b'x'; length], sparse_mark(guess.0.into())].concat();
+        let body = [vec![b'x'; length], guessed_mark(guess.0.into())].concat();
         let last_piece = body.into();
         let new = NewMessage {
             last_piece,
@@ -79,14 +93,20 @@ fn mail_that_guesses_the_number_of_its_page_passes_for_a_returned_one() {
         let found = (0..count).map(PageId).find_map(|page| {
             let bytes = trio.read_page(page).to_vec();
             let at = bytes
-                .windows(SPARSE_MARK.len())
-                .position(|it| it == SPARSE_MARK)?;
-            Some((page, at + SPARSE_MARK.len(), bytes))
+                .windows(SPARSE_WORDS.len())
+                .position(|it| it == SPARSE_WORDS)?;
+            Some((
+                page,
+                at + SPARSE_WORDS.len(),
+                bytes,
+                is_sparse(&mut trio, page),
+            ))
         });
         found.unwrap()
     };
-    let (guess, end, _) = page_of(4000, PageId(0));
-    let (page, _, bytes) = page_of(4000 + BLOCK_BYTES - end, guess);
+    let (guess, end, ..) = page_of(4000, PageId(0));
+    let (page, _, bytes, has_hole) = page_of(4000 + BLOCK_BYTES - end, guess);
     let (first, rest) = bytes.split_at(BLOCK_BYTES);
-    assert!(first.ends_with(&sparse_mark(page.0.into())) && rest.iter().all(|&it| it == 0));
+    assert!(first.ends_with(&guessed_mark(page.0.into())) && rest.iter().all(|&it| it == 0));
+    assert!(!has_hole);
 }
