@@ -5,6 +5,7 @@ use std::ops::Bound;
 use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
 
+use crate::job::bad_records::BadRecords;
 use crate::job::{Result, Stop};
 use crate::schema::{Listing, records};
 use crate::{Address, Incarnation, MAX_LISTED_ACCOUNTS, Refusal, Request};
@@ -95,6 +96,33 @@ pub(crate) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()
 pub(crate) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result<Vec<Address>> {
     let is_own = crate::handover::table::own_accounts(pages)?;
     list_where(pages, after, is_own)
+}
+
+/// Like [`list`], for a duty of tidying. A bad record is listed too, if it has an address.
+pub(crate) fn list_past_bad_records(
+    pages: &mut dyn ReadPages,
+    after: Option<&Address>,
+    bad: &mut BadRecords,
+) -> Result<Vec<Address>> {
+    let is_own = crate::handover::table::own_accounts(pages)?;
+    let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
+    let (mut cursor, mut found) = (
+        TREE.forward(KeyRange::new((start, Bound::Unbounded))),
+        Vec::new(),
+    );
+    while found.len() < MAX_LISTED_ACCOUNTS
+        && let Some((key, value)) = cursor.next(pages)?
+    {
+        let address = match bad.begin(key) {
+            true => Some(parse(key, value)?)
+                .filter(|it| it.1.alias.is_none())
+                .map(|it| it.0),
+            false => parse_key(key).ok(),
+        };
+        bad.end();
+        found.extend(address.filter(&is_own));
+    }
+    Ok(found)
 }
 
 /// Only accounts.

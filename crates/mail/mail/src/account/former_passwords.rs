@@ -7,6 +7,7 @@ use candor_store::WritePages;
 use candor_tree::{KeyRange, Progress};
 
 use crate::account::graveyard::{FORMER, TREE};
+use crate::job::bad_records::BadRecords;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
 use crate::schema::{Former, PasswordWalk, level, records};
@@ -18,7 +19,11 @@ const WALK_INTERVAL_SECONDS: u64 = 30 * 24 * 3600;
 const RECORDS_PER_STEP: usize = 64;
 
 /// At a damaged page it rests until the next call.
-pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
+pub(crate) fn step(
+    pages: &mut dyn WritePages,
+    now: Time,
+    bad: &mut BadRecords,
+) -> Result<Progress> {
     let mut look = || {
         // A new active has nothing to count yet.
         if now.served_seconds < EXPIRY_INTERVAL.as_secs()
@@ -38,8 +43,11 @@ pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
             let start = [&[FORMER][..], &walk.after, &[0]].concat();
             let range = KeyRange::new(&start[..]..&[FORMER + 1][..]);
             for key in records::keys(pages, TREE, range, RECORDS_PER_STEP)? {
-                formers.push((records::require::<Former>(pages, TREE, &key)?, key));
+                let former =
+                    (bad.begin(&key)).then(|| records::require::<Former>(pages, TREE, &key));
+                formers.push((former.transpose()?, key));
             }
+            bad.end();
         }
         Ok(Some((walk, formers)))
     };
@@ -49,8 +57,8 @@ pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
     if walk.seconds_left == 0 && formers.is_empty() {
         (walk.seconds_left, walk.after) = (WALK_INTERVAL_SECONDS, Default::default());
     }
-    for (mut former, key) in formers {
-        if former.has_passwords() {
+    for (former, key) in formers {
+        if let Some(mut former) = former.filter(Former::has_passwords) {
             former.age();
             records::put(pages, TREE, &key, &former)?;
         }

@@ -23,6 +23,7 @@ use candor_tree::{KeyRange, Progress, Tree, TreeError};
 
 use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
 use crate::folder::{skips, validity};
+use crate::job::bad_records::BadRecords;
 use crate::job::meter::WriteMeter;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
@@ -32,7 +33,7 @@ use crate::{Address, FolderId};
 
 pub(crate) const TREE: Tree = Tree::fixed(2);
 pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
-const GRAVE: u8 = 1;
+pub(crate) const GRAVE: u8 = 1;
 pub(crate) const FORMER: u8 = 2;
 const HEEDED_SKIPS: &[u8] = &[0, 0];
 pub(crate) const SERVED: &[u8] = &[8];
@@ -195,9 +196,9 @@ pub(crate) fn parse(key: &[u8]) -> Option<Tree> {
 }
 
 /// Frees some of the trees. One that has a damaged page in the way is left for a later call.
-pub(crate) fn clear(pages: &mut WriteMeter) -> Result<Progress> {
+pub(crate) fn clear(pages: &mut WriteMeter, bad: &mut BadRecords) -> Result<Progress> {
     let graves = records::keys(pages, TREE, KeyRange::prefix(&[GRAVE]), MAX_GRAVES_AT_ONCE)?;
-    for grave in &graves {
+    for grave in graves.iter().filter(|it| bad.begin(it)) {
         let tree = parse(grave).ok_or_else(|| Stop::broken("a deleted account has no root"))?;
         while !pages.is_spent() {
             // Freeing needs no page of the tree but those that this reads. So damage shows here,

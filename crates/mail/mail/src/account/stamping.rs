@@ -9,6 +9,7 @@ use candor_tree::{KeyRange, Progress};
 
 use crate::account::directory;
 use crate::account::graveyard::TREE;
+use crate::job::bad_records::BadRecords;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
 use crate::schema::{level, records};
@@ -37,18 +38,25 @@ pub(crate) fn begin_again(pages: &mut dyn WritePages) -> Result<()> {
 }
 
 /// At a damaged page it rests until the next call.
-pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
+pub(crate) fn step(
+    pages: &mut dyn WritePages,
+    now: Time,
+    bad: &mut BadRecords,
+) -> Result<Progress> {
     let mut look = || {
         let Some(after) = TREE.get(pages, STAMPED_TO)?.map(directory::parse_key) else {
             return Ok(None);
         };
-        directory::list(pages, after.ok().as_ref()).map(Some)
+        directory::list_past_bad_records(pages, after.ok().as_ref(), bad).map(Some)
     };
     let Some(mut addresses) = unless_damaged(look())?.flatten() else {
         return Ok(Progress::Done);
     };
     addresses.truncate(ACCOUNTS_PER_STEP);
-    for address in &addresses {
+    for address in addresses
+        .iter()
+        .filter(|it| bad.begin(it.as_str().as_bytes()))
+    {
         let mut listing = directory::require(pages, address)?;
         if listing.validity_stamp.is_none() {
             listing.restamp(now.timeline, now.timeline);
@@ -56,6 +64,7 @@ pub(crate) fn step(pages: &mut dyn WritePages, now: Time) -> Result<Progress> {
             directory::put(pages, address, &listing)?;
         }
     }
+    bad.end();
     match addresses.last() {
         Some(last) => TREE.put(pages, STAMPED_TO, last.as_str().as_bytes())?,
         None => _ = TREE.delete(pages, STAMPED_TO)?,

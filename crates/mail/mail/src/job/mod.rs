@@ -1,5 +1,6 @@
 //! What every job over pages needs: ways to stop, to bound its work, and to tell the time.
 
+pub(crate) mod bad_records;
 pub(crate) mod meter;
 pub(crate) mod misses;
 pub(crate) mod stop;

@@ -10,6 +10,7 @@ use candor_tree::{Progress, Tree, TreeError};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
+use crate::job::bad_records::BadRecords;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop, Time};
@@ -159,11 +160,13 @@ pub(crate) fn release(pages: &mut dyn WritePages, tree: Tree, upload: UploadId) 
 }
 
 /// Frees some of the values that were discarded, and of the uploads that were forgotten.
-pub(crate) fn reclaim(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
+pub(crate) fn reclaim(pages: &mut WriteMeter, now: Time, bad: &mut BadRecords) -> Result<Progress> {
     let older_than = now.stamp_before(KEPT_SECONDS);
     // Chunk by chunk, because only a value's next chunk is passed over if its leaf is damaged.
     while !pages.is_spent() {
-        if value::reclaim_drafts(pages, older_than, 1)? == Progress::Done {
+        if value::reclaim_chosen_drafts(pages, older_than, 1, |key| bad.begin(key))?
+            == Progress::Done
+        {
             return Ok(Progress::Done);
         }
         pages.charge(CHANGE_WORK);

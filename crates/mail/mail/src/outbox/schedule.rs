@@ -17,6 +17,7 @@ use candor_tree::{KeyRange, Progress, Tree};
 
 use crate::account::directory;
 use crate::account::graveyard::TREE;
+use crate::job::bad_records::BadRecords;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::schema::{keys, records};
@@ -119,8 +120,9 @@ pub(crate) fn begin_rebuilding(pages: &mut dyn WritePages) -> Result<()> {
 pub(crate) fn rebuild(
     pages: &mut dyn WritePages,
     is_fenced: &dyn Fn(PageId) -> bool,
+    bad: &mut BadRecords,
 ) -> Result<Progress> {
-    let Some(step) = unless_damaged(look_further(pages, is_fenced))?.flatten() else {
+    let Some(step) = unless_damaged(look_further(pages, is_fenced, bad))?.flatten() else {
         return Ok(Progress::Done);
     };
     step.found.iter().try_for_each(|due| add(pages, due))?;
@@ -153,20 +155,26 @@ enum End {
 fn look_further(
     pages: &mut dyn ReadPages,
     is_fenced: &dyn Fn(PageId) -> bool,
+    bad: &mut BadRecords,
 ) -> Result<Option<Step>> {
     let Some(after) = TREE.get(pages, REBUILT_TO)?.map(parse_address) else {
-        return look_again(pages, is_fenced);
+        return look_again(pages, is_fenced, bad);
     };
     let mut step = Step {
         found: Vec::new(),
         passed_over: Vec::new(),
         end: End::OfAccounts,
     };
-    for address in directory::list(pages, after.as_ref())?
+    for address in directory::list_past_bad_records(pages, after.as_ref(), bad)?
         .into_iter()
         .take(ACCOUNTS_PER_STEP)
     {
-        match entries_of(pages, &address, is_fenced)? {
+        let is_sound = bad.begin(address.as_str().as_bytes());
+        let found = is_sound
+            .then(|| entries_of(pages, &address, is_fenced))
+            .transpose()?;
+        bad.end();
+        match found.flatten() {
             Some(found) => step.found = found,
             None => step.passed_over.push(address.clone()),
         }
@@ -182,8 +190,12 @@ fn look_further(
 fn look_again(
     pages: &mut dyn ReadPages,
     is_fenced: &dyn Fn(PageId) -> bool,
+    bad: &mut BadRecords,
 ) -> Result<Option<Step>> {
     for key in records::keys(pages, TREE, KeyRange::prefix(REBUILT_TO), usize::MAX)? {
+        if !bad.begin(&key) {
+            continue;
+        }
         let address = (key.strip_prefix(REBUILT_TO).and_then(parse_address))
             .ok_or_else(|| Stop::broken("an address in the redirects' schedule is malformed"))?;
         if let Some(found) = unless_damaged(entries_of(pages, &address, is_fenced))?.flatten() {

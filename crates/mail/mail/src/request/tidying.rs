@@ -1,15 +1,18 @@
 //! Frees the space of expunged mail, deleted accounts and forgotten uploads, a step at a time.
 
+use std::collections::BTreeMap;
+
 use candor_store::{PageId, WritePages};
 use candor_tree::Progress;
 
 use crate::account::{former_passwords, graveyard, stamping};
+use crate::job::bad_records::BadRecords;
 use crate::job::{Result, Time, meter};
 use crate::message::uploads;
 use crate::quarantine::ledger;
 use crate::{outbox, transfer};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Duty {
     Redirects,
     Stamps,
@@ -25,6 +28,7 @@ pub(crate) struct Tidying {
     /// The one at which the last step stopped short.
     stopped: Option<Duty>,
     passed_over: Vec<Duty>,
+    bad_records: BTreeMap<Duty, BadRecords>,
 }
 
 impl Tidying {
@@ -36,18 +40,22 @@ impl Tidying {
         now: Time,
         is_fenced: &dyn Fn(PageId) -> bool,
     ) -> Result<Progress> {
-        if self.has_more(Duty::Redirects, || {
-            outbox::schedule::rebuild(pages, is_fenced)
-        })? || self.has_more(Duty::Stamps, || stamping::step(pages, now))?
-            || self.has_more(Duty::FormerPasswords, || former_passwords::step(pages, now))?
+        if self.has_more(Duty::Redirects, |bad| {
+            outbox::schedule::rebuild(pages, is_fenced, bad)
+        })? || self.has_more(Duty::Stamps, |bad| stamping::step(pages, now, bad))?
+            || self.has_more(Duty::FormerPasswords, |bad| {
+                former_passwords::step(pages, now, bad)
+            })?
         {
             return Ok(Progress::More);
         }
         let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
         let pages = &mut meter::Meter::new(pages);
-        let has_more = self.has_more(Duty::Uploads, || uploads::reclaim(pages, now))?
-            || self.has_more(Duty::DeletedAccounts, || graveyard::clear(pages))?
-            || self.has_more(Duty::HiddenMail, || transfer::expiry::expire(pages, now))?;
+        let has_more = self.has_more(Duty::Uploads, |bad| uploads::reclaim(pages, now, bad))?
+            || self.has_more(Duty::DeletedAccounts, |bad| graveyard::clear(pages, bad))?
+            || self.has_more(Duty::HiddenMail, |bad| {
+                transfer::expiry::expire(pages, now, bad)
+            })?;
         Ok(if has_more {
             Progress::More
         } else {
@@ -55,18 +63,29 @@ impl Tidying {
         })
     }
 
-    /// After a step that would fail in the same way again: the round goes on without that duty, so
-    /// that one bad record does not stop the others. Returns false if no duty was to blame.
+    /// After a step that would fail in the same way again: the round goes on without the record at
+    /// which it failed, or else without that duty. Returns false if no duty was to blame.
     pub fn pass_over_failed_duty(&mut self) -> bool {
-        self.passed_over.extend(self.stopped);
-        self.stopped.take().is_some()
+        let Some(duty) = self.stopped.take() else {
+            return false;
+        };
+        if !self.bad_records.entry(duty).or_default().note_failure() {
+            self.passed_over.push(duty);
+        }
+        true
     }
 
-    fn has_more(&mut self, duty: Duty, step: impl FnOnce() -> Result<Progress>) -> Result<bool> {
+    fn has_more(
+        &mut self,
+        duty: Duty,
+        step: impl FnOnce(&mut BadRecords) -> Result<Progress>,
+    ) -> Result<bool> {
         if self.passed_over.contains(&duty) {
             return Ok(false);
         }
-        let progress = step();
+        let bad = self.bad_records.entry(duty).or_default();
+        bad.end();
+        let progress = step(bad);
         self.stopped = progress.is_err().then_some(duty);
         Ok(progress? == Progress::More)
     }

@@ -12,6 +12,7 @@ use candor_tree::{KeyRange, Progress, Tree};
 
 use crate::account::graveyard::{DUE, SERVED, TREE};
 use crate::account::{directory, doubt};
+use crate::job::bad_records::BadRecords;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
@@ -103,7 +104,7 @@ pub(crate) fn seconds_until(pages: &mut dyn ReadPages, due: u64) -> Result<u64> 
 }
 
 /// Destroys some of what holds have kept, if it is due. An account whose root is damaged is left for a later call.
-pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
+pub(crate) fn expire(pages: &mut WriteMeter, now: Time, bad: &mut BadRecords) -> Result<Progress> {
     if records::first_key(pages, TREE, KeyRange::prefix(&[DUE]))?.is_none() {
         return Ok(Progress::Done);
     }
@@ -121,7 +122,7 @@ pub(crate) fn expire(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
         return Ok(Progress::Done);
     }
     let mut has_destroyed = false;
-    for key in &keys {
+    for key in keys.iter().filter(|it| bad.begin(it)) {
         let address = (key.get(end.len()..)).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
         let address = address.ok_or_else(|| Stop::broken("hidden mail is due for no address"))?;
         while !pages.is_spent() {

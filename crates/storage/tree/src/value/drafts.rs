@@ -47,6 +47,16 @@ pub fn reclaim_drafts(
     older_than: u64,
     limit: usize,
 ) -> Result<Progress> {
+    reclaim_chosen_drafts(pages, older_than, limit, |_| true)
+}
+
+/// The same, but it asks before it begins on each entry of the list.
+pub fn reclaim_chosen_drafts(
+    pages: &mut (impl WritePages + ?Sized),
+    older_than: u64,
+    limit: usize,
+    mut is_chosen: impl FnMut(&[u8]) -> bool,
+) -> Result<Progress> {
     let end = Stamp::at(older_than).age_prefix();
     let mut budget = step::budget(limit);
     let mut start = vec![BY_AGE];
@@ -55,13 +65,16 @@ pub fn reclaim_drafts(
         let Some(entry_key) = next_key(pages, &mut cursor)? else {
             return Ok(Progress::Done);
         };
+        start = [&entry_key[..], &[0]].concat();
+        if !is_chosen(&entry_key) {
+            continue;
+        }
         let value = parse_value(&entry_key, AGE_PREFIX_BYTES)?;
         if unless_damaged(value.last_chunk(pages))?.is_some()
             && value.delete_within(pages, &mut budget)? == Progress::More
         {
             return Ok(Progress::More);
         }
-        start = [&entry_key[..], &[0]].concat();
     }
 }
 

@@ -22,7 +22,9 @@ use crate::error::{Result, TreeError, check_key_length, check_value_length};
 use crate::step::{self, Progress};
 pub use chunk::free_body_pages;
 use drafts::Stamp;
-pub use drafts::{forget_drafts_near, open_drafts, reclaim_drafts, visit_drafts};
+pub use drafts::{
+    forget_drafts_near, open_drafts, reclaim_chosen_drafts, reclaim_drafts, visit_drafts,
+};
 pub(crate) use drafts::{forget_empty_drafts_of, reclaim_drafts_of};
 
 /// The longest chunk. Chunks of just this size waste no room.

@@ -1,7 +1,10 @@
+use candor_tree::KeyRange;
+
 use super::SECOND;
 use crate::Change;
 use crate::account::{directory, graveyard, stamping};
 use crate::job::Result;
+use crate::schema::records;
 use crate::testing::trio::Trio;
 use crate::tests::support::*;
 
@@ -25,4 +28,28 @@ fn a_bad_record_that_stops_one_duty_is_reported_and_a_deleted_account_is_still_f
     trio.run_for(3 * SECOND);
     assert!((1..10).contains(&trio.problems.as_ref().unwrap().len()));
     assert!(!on_pages(&mut trio, |pages| graveyard::has_graves(pages)));
+}
+
+#[test]
+fn a_bad_record_does_not_hold_up_the_rest_of_its_own_duty() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    trio.change(ANN, append(message(10))).unwrap();
+    trio.problems = Some(Vec::new());
+    let rootless = [graveyard::GRAVE, 0];
+    on_pages(&mut trio, |pages| {
+        Ok(graveyard::TREE.put(pages, &rootless, &[])?)
+    });
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.run_for(3 * SECOND);
+    assert!((1..10).contains(&trio.problems.as_ref().unwrap().len()));
+    let graves = on_pages(&mut trio, |pages| {
+        records::keys(
+            pages,
+            graveyard::TREE,
+            KeyRange::prefix(&[graveyard::GRAVE]),
+            9,
+        )
+    });
+    assert_eq!(graves, [rootless]);
 }
