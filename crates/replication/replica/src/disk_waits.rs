@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | under 2 s old | works | stays |
 //! | older, but not far beyond those that the node has lately seen end | *lags*, and works | goes only to a node whose disk is far quicker |
-//! | far beyond those, or anything but a checkpoint's sync on a disk that is quick again, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
+//! | far beyond those, or anything but a sync that holds up no mail on a disk that is quick again, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
 
 use std::time::Duration;
 
@@ -100,7 +100,12 @@ impl Context {
 
     fn disk_hangs(&self) -> bool {
         self.disk_lags() && {
-            let short = self.io_started.values().find(|(_, is_short)| *is_short);
+            // A long request is excused only while no mail can be waiting for it.
+            let holds_up_mail = !self.store.has_room_to_apply();
+            let short = self
+                .io_started
+                .values()
+                .find(|(_, is_short)| *is_short || holds_up_mail);
             let short_age = short.map_or(Duration::ZERO, |it| self.since(it.0));
             hangs(
                 &self.pacer.disk_gauges(),
@@ -212,5 +217,28 @@ mod tests {
         let is_hung = hangs(&health, now, 2 * LONG, Duration::ZERO);
         assert!(is_hung, "the sync is excused");
         assert!(!hangs(&health, now, LONG + LAGS_AFTER, Duration::ZERO));
+    }
+
+    #[test]
+    fn long_queues_that_are_over_excuse_no_sync_that_holds_up_mail() {
+        let mut cx = Context::of_new_copy();
+        let requests_take = |cx: &mut Context, took, count| {
+            for _ in 0..count {
+                cx.now += STEP;
+                cx.pacer.disk_gauges().note_request(took, cx.now);
+            }
+        };
+        requests_take(&mut cx, LONG, 100);
+        requests_take(&mut cx, STEP, 100);
+        cx.store.request_checkpoint();
+        let Some(candor_store::Event::Io(id, _)) = cx.store.poll() else {
+            panic!("a checkpoint uses the disk");
+        };
+        cx.io_began(id, &write(FileKind::Pages, true));
+        requests_take(&mut cx, STEP, 25);
+        assert!(cx.disk_works());
+        // This leaves no window, so changes wait for the checkpoint.
+        cx.store.set_short_twin(Some(0));
+        assert!(!cx.disk_works());
     }
 }

@@ -70,7 +70,8 @@ impl Store {
             && !self.checkpoints.is_saving_seed()
     }
 
-    pub(super) fn has_room_to_apply(&self) -> bool {
+    /// Otherwise new changes wait for a checkpoint, or for pages to be written or read back.
+    pub fn has_room_to_apply(&self) -> bool {
         self.pager.has_room()
             && self.unsaved_bytes() < self.window_bytes()
             && self.may_recycle_more()
