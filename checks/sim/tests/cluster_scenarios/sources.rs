@@ -43,6 +43,19 @@ fn exact_patches_alone_and_the_log_alone_repair_an_active_and_a_passive() {
                 assert!(cluster.active() == Some(nodes[0]) || (is_shunned && victim == nodes[0]));
             });
         }
+        // As many pages, but too few at a time to cost the role, so each is mended on an active.
+        scenario(|cluster, [active, ..]| {
+            cluster.set_repair(settings);
+            for first in [COLD, COLD + 4] {
+                lose_writes(cluster, &[active], |it| deliver_long(it, first..first + 4));
+                assert_eq!(cluster.active(), Some(active));
+                cluster.verify(active);
+                assert_mended_within(cluster, &[active], SECOND);
+                assert_eq!(cluster.active(), Some(active));
+                cluster.run_for(6 * SECOND);
+            }
+            assert!(cluster.count(path) > 80);
+        });
     }
 }
 
