@@ -109,6 +109,16 @@ class Answers(CutCase):
         asked.admin("POST", "/v1/databases/0/move", {"from": leaving.id, "to": spare.id})
         self.await_empty(leaving)
 
+    def test_verify_reaches_a_copy_beyond_a_cut(self) -> None:
+        self.start_hosts(3)
+        self.cluster.wait_healthy()
+        asked, beyond = self.cluster.others(self.await_active())
+        noticed = asked.logged().count("is down")
+        self.cluster.network.partition([asked], [beyond])
+        wait_until(lambda: asked.logged().count("is down") > noticed, "the cut to be noticed")
+        report = asked.admin("POST", "/v1/databases/0/verify")
+        self.assertEqual((report["unverified"], report["copies_identical"]), ([], True))
+
     def test_each_node_finds_the_database_online_and_flushes_it_whichever_link_is_cut(self) -> None:
         archive = self.folder / "archive"
         archive.mkdir()

@@ -1,7 +1,5 @@
 """A copy that changes disks keeps its database safe, and the files that it leaves go only with proof."""
 
-import unittest
-
 from harness import mail, small_disks
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
@@ -76,14 +74,32 @@ class FaultyOldDisk(TwoDisks):
         blamed = wait_until(lambda: {it["disk"] for it in self.cluster.incidents()}, "an incident")
         self.assertEqual(blamed, {str(self.node.data / "disk1")})
 
-    # Known issue: it starts empty there, so its database has two copies meanwhile.
-    @unittest.expectedFailure
     def test_a_copy_with_an_unreadable_log_takes_its_pages_along(self) -> None:
         self.assert_copies_identical()
         self.old.lie("read_error", "db0/log")
         self.order("retire", 1)
         wait_until(lambda: "has left disk 1" in self.node.logged(), self.describe)
         self.assertIn("with all its files", self.node.logged())
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+    def test_so_does_one_on_a_disk_that_keeps_lying_and_the_new_disk_gets_no_blame(self) -> None:
+        self.old.lie("drop", "db0/pages")
+
+        def is_caught() -> bool:
+            self.await_mail()
+            self.cluster.checkpoint()
+            self.cluster.verify(0)
+            return "lying" in (disk_reports(self.node)[1]["fault"] or "")
+
+        wait_until(is_caught, self.describe, 120)
+        self.await_mail()
+        self.cluster.checkpoint()
+        self.order("retire", 1, "--wait")
+        self.assertIn("with all its files", self.node.logged())
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+        self.assertEqual({it["disk"] for it in self.cluster.incidents()}, {str(self.node.data / "disk1")})
 
     def test_a_read_that_hangs_there_is_not_held_against_the_new_one(self) -> None:
         self.assert_copies_identical()

@@ -31,3 +31,19 @@ class Removal(NodeDisksCase):
         removal = self.cluster.command("node remove", 1, seconds=120)
         self.assertEqual(removal.returncode, 1, removal.stdout)
         self.assertIn("may have an old copy", removal.stderr)
+
+    def test_nor_for_one_that_has_set_nothing_aside(self) -> None:
+        self.new_cluster(nodes=4, databases=1, users=1)
+        self.start_with_mail()
+        self.cluster.command("node drain", 1, "--wait").check_returncode()
+        entry = self.node.data / "set-aside/db0-20270101T000000.000Z-diverged"
+        entry.mkdir(parents=True)
+        wait_until(lambda: "the coordinator has a note" in self.node.logged(), "the note", 60)
+        self.node.kill()
+        self.assertIn(str(entry), self.cluster.command("node remove", 1, seconds=120).stderr)
+        self.node.data.rename(self.folder / "old-disk")
+        self.node.start()
+        removal = self.cluster.command("node remove", 1, seconds=120)
+        self.assertEqual(removal.returncode, 1, removal.stdout)
+        self.assertIn(str(entry), removal.stderr)
+        self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()

@@ -235,10 +235,7 @@ impl Replica {
             }
             Event::LogRead(id, read) => self.role.log_read(cx, id, read),
             Event::LogMended => self.repair.log_patrol.mended(cx),
-            Event::Fault(fault) => {
-                cx.notice(Notice::Fault(fault.clone()));
-                self.repair.fault_found(cx, fault);
-            }
+            Event::Fault(fault) => self.repair.fault_found(cx, fault),
             Event::Missing(_) => {}
             Event::Overwritten(page) => {
                 (self.chores).overwritten(page, self.repair.is_lost(cx, page))

@@ -59,7 +59,7 @@ pub async fn verify(State(admin): Shared, Path(id): Path<u32>) -> Result<Json<Ve
         .filter_map(|(node, report)| Some((node, report?)))
         .collect();
     let copies = host.copies(database);
-    let afterwards = Survey::of_database(host, database).await;
+    let afterwards = Survey::of_every_copy(host, database).await;
     let whole = (afterwards.open_copies(database))
         .filter(|(node, copy)| copies.contains(node) && copy.pages_pending == 0 && !copy.seeding)
         .count();
@@ -91,7 +91,7 @@ pub(super) async fn on_every_copy(
 ) -> Result<Vec<(NodeId, Option<ChoreReport>)>, ApiError> {
     let deadline = Instant::now() + LEADER_PATIENCE;
     loop {
-        let survey = Survey::of_database(host, database).await;
+        let survey = Survey::of_every_copy(host, database).await;
         if let Some((_, leader)) = survey.leader(database) {
             let through = leader.applied;
             let chore = Chore { through, verify };

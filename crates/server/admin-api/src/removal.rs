@@ -113,7 +113,15 @@ pub(super) async fn remove(
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
-        true => admin.readings.need_of(host, node).await,
+        true => match admin.readings.need_of(host, node).await {
+            None => (admin.coordinator.noted_set_aside(node).await?).map(|path| {
+                format!(
+                    "{path} on node {node} may hold mail that a database gave up, and the node has not \
+                     seen it go; start it with the disk that had its data folder, and try again"
+                )
+            }),
+            need => need,
+        },
         false => Some(format!("node {node} had a copy a moment ago; try again")),
     };
     let new_hash = removal.new_token_hash.as_deref();

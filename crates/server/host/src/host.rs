@@ -44,7 +44,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
 /// A copy gives up a chore that is stuck. This only bounds the wait for a response that got lost.
-const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 /// Says which data folder lies at the node's path now, or why it must not be used. It may block.
 pub type IdentifyFolder = Arc<dyn Fn() -> Result<DataFolderId, String> + Send + Sync>;
@@ -225,6 +225,7 @@ impl Host {
         tokio::spawn(health::watch(host.clone()));
         tokio::spawn(crate::stepping_down::yield_while_cut_off(host.clone()));
         tokio::spawn(clock::read_other_clocks(host.clone()));
+        tokio::spawn(volume::keep_noting_set_aside(host.clone()));
         tokio::spawn(volume::keep_relocating(
             host.clone(),
             settings.retire_disk_after,
@@ -347,7 +348,7 @@ impl Host {
         database: DatabaseId,
         chore: Chore,
     ) -> Option<ChoreReport> {
-        let asking = self.ask(node, Question::Chore(database, chore));
+        let asking = self.ask_for_chore(node, database, chore);
         match tokio::time::timeout(CHORE_PATIENCE, asking).await {
             Ok(Response::Chore(report)) => Some(report),
             _ => None,

@@ -91,6 +91,9 @@ async fn keep_opening(
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 // An operator can put an entry back at any time.
                 replica.set_has_set_aside(true);
+                if volume.brought_damage.lock().remove(&copy.id) {
+                    replica.expect_old_damage();
+                }
                 replica.set_restored(host.layout().is_restored(copy.id));
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 if let Some(forcing) = replica.unremembered_forcing() {

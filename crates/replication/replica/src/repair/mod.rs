@@ -111,6 +111,8 @@ pub(crate) struct Repair {
     pub retention: Retention,
     /// The log's end when the disk was last blamed. A fault beyond it shows that it still lies.
     blamed_at: Position,
+    /// Bad pages from before this were damaged on another disk, and count as merely missing.
+    pub brought_before: Position,
     /// It was idle when last advanced. Calls, appends and acknowledgements, which are most of what
     /// a copy does, give it nothing to do that can't wait for the next I/O or tick.
     is_asleep: bool,
@@ -225,6 +227,10 @@ impl Repair {
     }
 
     pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {
+        if fault.expected.position < self.brought_before {
+            return;
+        }
+        cx.notice(crate::Notice::Fault(fault.clone()));
         self.patrol.sweep_around(cx, &fault);
         let is_new_lie = fault.expected.position >= self.blamed_at;
         cx.pacer.fault_found(cx.now, is_new_lie);
@@ -257,6 +263,7 @@ impl Repair {
     }
 
     pub fn checked(&mut self, cx: &mut Context, report: &CheckReport) {
+        self.brought_before = Position(0);
         self.fetcher.start_afresh();
         report
             .findings

@@ -38,6 +38,11 @@ impl Replica {
         }
     }
 
+    /// Its files have come from a faulty disk. Until they are verified, this disk is blamed for none of their pages.
+    pub fn expect_old_damage(&mut self) {
+        self.repair.brought_before = self.cx.store.end().position;
+    }
+
     /// After [`crate::Stopping::Now`]: whether its node should wait a little longer.
     pub fn owes_word_of_stop(&self) -> bool {
         matches!(&self.role, Role::Active(active) if active.owes_word_of_stop(&self.cx))

@@ -92,6 +92,21 @@ impl Survey {
         survey.with_actives_beyond_cuts(host, Duration::MAX).await
     }
 
+    /// With the copies that only other nodes reach.
+    pub async fn of_every_copy(host: &Host, database: DatabaseId) -> Self {
+        let mut reports = Self::of_database(host, database).await.reports;
+        let mut unreached = host.copies(database);
+        unreached.retain(|&it| !reports.contains_key(&it) && !host.is_up(it));
+        let ask = async |node| Some((node, host.report_through_others(node).await?));
+        reports.extend(
+            join_all(unreached.into_iter().map(ask))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+        Self::new(reports)
+    }
+
     /// Adds the reports of the nodes to which this one has no link, but which a passive follows.
     /// Mail reaches them by relay, so their databases are online.
     pub(crate) async fn with_actives_beyond_cuts(mut self, host: &Host, limit: Duration) -> Self {

@@ -16,6 +16,7 @@ mod queue;
 pub(crate) mod records;
 mod restores;
 mod safeguards;
+mod set_aside;
 mod stamps;
 mod upkeep;
 mod watching;

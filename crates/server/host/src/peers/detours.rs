@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{MoveOrder, NodeId};
+use candor_replica::{Chore, MoveOrder, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::host::CHORE_PATIENCE;
 use crate::peers::Asker;
 use crate::wire::{Frame, Question, Response};
 use crate::{Host, NodeReport, archive};
@@ -22,6 +23,7 @@ pub(crate) enum Passed {
     Archive(archive::Ask),
     /// The response is an echo, once it has been sent on.
     Order(DatabaseId, Order),
+    Chore(DatabaseId, Chore),
 }
 
 /// For a database's active.
@@ -63,6 +65,34 @@ impl Host {
         }
     }
 
+    /// For a node whose link is down.
+    pub async fn report_through_others(&self, node: NodeId) -> Option<NodeReport> {
+        match timeout(
+            REPORT_TIMEOUT,
+            self.ask_through_others(node, Passed::Report),
+        )
+        .await
+        {
+            Ok(Response::Report(report)) => Some(report),
+            _ => None,
+        }
+    }
+
+    pub(crate) async fn ask_for_chore(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        chore: Chore,
+    ) -> Response {
+        match node == self.me() || self.is_up(node) {
+            true => self.ask(node, Question::Chore(database, chore)).await,
+            false => {
+                self.ask_through_others(node, Passed::Chore(database, chore))
+                    .await
+            }
+        }
+    }
+
     /// For a node whose link is down. The caller bounds the wait.
     pub(crate) async fn ask_through_others(&self, node: NodeId, passed: Passed) -> Response {
         let mut others = self.nodes().to_vec();
@@ -88,6 +118,7 @@ impl Host {
         let (question, limit) = match passed {
             Passed::Report => (Question::Report, REPORT_TIMEOUT),
             Passed::Archive(ask) => (Question::Archive(ask), archive::ORDER_TIMEOUT),
+            Passed::Chore(database, chore) => (Question::Chore(database, chore), CHORE_PATIENCE),
             Passed::Order(database, order) => {
                 let response = match self.send(to, order.into_frame(database)) {
                     true => Response::Echo,

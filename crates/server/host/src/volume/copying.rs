@@ -5,6 +5,9 @@
 //! 3. The manifest names the new disk, and the copy opens there under the folder id that it had.
 //! 4. `disposal` deletes the old files.
 //!
+//! Files from a disk that lies, or could not be read in full, may lack commits. They get a new folder id,
+//! by the rules for a copy that starts empty, and the other copies supply what is missing.
+//!
 //! After any failure before step 3 the copy goes on where it was.
 
 use std::sync::Arc;
@@ -19,6 +22,7 @@ use super::manifest::{Duty, Home};
 use super::mirror::{Mirror, MirrorError, Progress};
 use super::{DiskRefusal, Volume, blocking};
 use crate::Host;
+use crate::lifecycle::store_config;
 
 /// A round this short leaves little for the time in which the copy is closed.
 const FEW_PIECES: u64 = 1024;
@@ -97,7 +101,12 @@ impl Copying {
             // So that whatever a failure or a crash leaves there is deleted.
             let noting = volumes.change(|it| it.old_copies.insert((database, to.number)));
             noting.map_err(DiskRefusal::from)?;
-            Ok(Mirror::begin(&from, claim, progress)?)
+            Ok(Mirror::begin(
+                &from,
+                claim,
+                store_config(&host, database).identity,
+                progress,
+            )?)
         })
         .await
     }
@@ -105,7 +114,10 @@ impl Copying {
     /// Damage that was copied unseen would be held against the new disk.
     async fn verify_source(&self) -> Result<(), MirrorError> {
         let mut verifying = std::pin::pin!(self.host.reads_every_page_right(self.database));
-        while self.is_wanted() && !self.host.is_broken(self.database) {
+        while self.is_wanted() && self.host.works(self.database) {
+            if self.host.only_lies(&self.from) {
+                return Ok(());
+            }
             match timeout(LOOK_EVERY, &mut verifying).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break,
@@ -136,6 +148,13 @@ impl Copying {
     /// The end of step 2, and step 3. The copy must be closed, with no request under way.
     pub async fn finish(&self, mirror: Mirror) -> Result<(), Obstacle> {
         let (mirror, _) = self.catch_up(mirror, false).await?;
+        let is_doubtful =
+            mirror.has_gaps || (self.from.pacer).disk_keeps_lying(self.host.now().monotonic);
+        if is_doubtful {
+            self.host
+                .await_leave_for_new_id(self.database, true)
+                .await?;
+        }
         let (host, from, to) = (self.host.clone(), self.from.clone(), self.to.clone());
         let placing = self.on_disks(move || {
             let claim = mirror.put_in_place()?;
@@ -148,13 +167,20 @@ impl Copying {
         let switching = blocking(move || {
             let (volumes, _claim) = (&host.0.volumes, claim);
             volumes.change(|manifest| {
-                let salt = manifest.homes[&database].salt ^ change_of_id;
+                let salt = match is_doubtful {
+                    true => crate::random(),
+                    false => manifest.homes[&database].salt ^ change_of_id,
+                };
                 from.leave(manifest, database, Home { disk, salt }, true);
             })
         });
         switching.await.map_err(DiskRefusal::from)?;
-        self.host
-            .note_departure(database, &self.from, "with all its files");
+        let mut how = "with all its files";
+        if is_doubtful {
+            self.to.brought_damage.lock().insert(database);
+            how = "with all its files, as far as the old disk has kept them";
+        }
+        self.host.note_departure(database, &self.from, how);
         Ok(())
     }
 
@@ -181,7 +207,7 @@ impl Copying {
                 stepped_at = Instant::now();
             }
         }
-        if self.is_wanted() && !self.host.is_broken(self.database) {
+        if self.is_wanted() && self.host.works(self.database) {
             self.to.note_refused_copy("it hangs");
         }
         Err(MirrorError::Interrupted.into())
@@ -190,7 +216,8 @@ impl Copying {
     fn is_wanted(&self) -> bool {
         let duties = [&self.from, &self.to].map(|it| self.host.0.volumes.duty(it.number));
         matches!(duties, [_, Duty::Fill] | [Duty::Retire, Duty::Serve])
-            && ([&self.from, &self.to].iter()).all(|it| self.host.fault_of(it).is_none())
+            && self.host.fault_of(&self.to).is_none()
+            && (self.host.fault_of(&self.from).is_none() || self.host.only_lies(&self.from))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Closes a copy that is to change disks. A working copy takes its files along: see `copying`.
 //!
-//! A copy whose disk fails or lies starts empty on the other disk, under a new folder id, and is
+//! A copy that has stopped working starts empty on the other disk, under a new folder id, and is
 //! seeded. To the database that is a replaced disk (I11). It may go only if:
 //!
 //! - Another copy is active, and so has all the mail. If this copy still works, the third must be whole too.
@@ -291,8 +291,12 @@ impl Host {
         done
     }
 
-    /// The copy must have stopped. If it `has_worked` until then, its old files are deleted in time.
-    async fn start_empty(&self, database: DatabaseId, has_worked: bool) -> Result<(), Obstacle> {
+    /// Waits until the rules at the top of this file let the stopped copy give up its folder id.
+    pub(super) async fn await_leave_for_new_id(
+        &self,
+        database: DatabaseId,
+        has_worked: bool,
+    ) -> Result<(), Obstacle> {
         let deadline = Instant::now() + DROP_ACKER_TIMEOUT;
         while let Err(obstacle) = self.may_start_empty(database, has_worked).await {
             let may_pass = matches!(obstacle, Obstacle::StillListed | Obstacle::Leaving(_));
@@ -302,6 +306,12 @@ impl Host {
             }
             sleep(ASK_AGAIN_DELAY).await;
         }
+        Ok(())
+    }
+
+    /// The copy must have stopped. If it `has_worked` until then, its old files are deleted in time.
+    async fn start_empty(&self, database: DatabaseId, has_worked: bool) -> Result<(), Obstacle> {
+        self.await_leave_for_new_id(database, has_worked).await?;
         let to = self.choose_target(database, false).await?;
         let (host, from) = (self.clone(), self.0.volumes.of(database));
         blocking(move || {

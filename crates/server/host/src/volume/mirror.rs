@@ -12,9 +12,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use candor_disk::{
-    BLOCK_BYTES, Buffer, DatabaseId, Disk, FileDisk, FileId, FileKind, Outcome, Request,
+    BLOCK_BYTES, Buffer, DatabaseId, Disk, DiskError, FileDisk, FileId, FileKind, Outcome, Request,
 };
-use candor_store::PAGE_BYTES;
+use candor_store::{Identity, PAGE_BYTES, make_sparse_if_marked};
 use roaring::RoaringBitmap;
 use twox_hash::XxHash3_64;
 
@@ -57,6 +57,9 @@ pub(super) struct Progress {
 
 pub(super) struct Mirror {
     database: DatabaseId,
+    identity: Identity,
+    /// Some log or pages could not be read, and were left out.
+    pub has_gaps: bool,
     source: Arc<DiskQueue>,
     target: FileDisk,
     /// The files that have been copied from end to end.
@@ -69,11 +72,14 @@ impl Mirror {
     pub fn begin(
         source: &Volume,
         claim: FolderClaim,
+        identity: Identity,
         progress: Arc<Progress>,
     ) -> Result<Self, MirrorError> {
         discard(&claim).map_err(at_target)?;
         Ok(Self {
             database: claim.database,
+            identity,
+            has_gaps: false,
             source: source.queue.clone(),
             target: FileDisk::in_existing(&claim.volume.path.join(FOLDER)),
             copied: BTreeSet::new(),
@@ -121,7 +127,7 @@ impl Mirror {
     }
 
     fn copy_runs(
-        &self,
+        &mut self,
         file: FileId,
         runs: &[(u64, usize)],
         rests: bool,
@@ -130,7 +136,15 @@ impl Mirror {
         for &(offset, count) in runs {
             self.step()?;
             let began = Instant::now();
-            let (mut pieces, present) = pieces_of(self.ask_source(reading(file, offset, count))?);
+            let (mut pieces, present) = match self.await_source(reading(file, offset, count))? {
+                // The other copies supply these. Without its map or root, the rest is of no use.
+                Err(_) if matches!(file.kind, FileKind::Log | FileKind::Pages) => {
+                    self.has_gaps = true;
+                    continue;
+                }
+                read => pieces_of(read.map_err(at_source)?),
+            };
+            (pieces.iter_mut()).for_each(|it| make_sparse_if_marked(it, self.identity));
             pieces.truncate(present.div_ceil(PAGE_BYTES));
             let checksums = checksums_of(&pieces);
             let Some(last) = pieces.last_mut() else {
@@ -160,15 +174,19 @@ impl Mirror {
         Ok(())
     }
 
-    /// Through the old disk's queue, so that this thread never hangs on that disk.
     fn ask_source(&self, request: Request) -> Result<Outcome, MirrorError> {
+        self.await_source(request)?.map_err(at_source)
+    }
+
+    /// Through the old disk's queue, so that this thread never hangs on that disk.
+    fn await_source(&self, request: Request) -> Result<Result<Outcome, DiskError>, MirrorError> {
         let (sender, result) = mpsc::channel();
         self.source.submit(request, move |it| _ = sender.send(it));
         let result = result
             .recv_timeout(SOURCE_TIMEOUT)
             .map_err(|_| at_source("the disk hangs"))?;
         self.step()?;
-        result.map_err(at_source)
+        Ok(result)
     }
 
     fn step(&self) -> Result<(), MirrorError> {

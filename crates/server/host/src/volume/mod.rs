@@ -7,6 +7,7 @@ mod disposal;
 mod inventory;
 mod manifest;
 mod mirror;
+mod noting;
 mod orders;
 mod presence;
 mod relocation;
@@ -32,6 +33,7 @@ use departure::DepartureOrder;
 pub(crate) use disposal::{Contents, SpareProof, Verdict};
 use inventory::Finding;
 use manifest::{DiskEntry, Duty, Home, Manifest};
+pub(crate) use noting::keep_noting_set_aside;
 pub use orders::{DiskOrder, DiskRefusal};
 pub(crate) use presence::OpenedIn;
 use presence::Presence;
@@ -71,6 +73,8 @@ pub(crate) struct Volume {
     unopened: Mutex<BTreeSet<DatabaseId>>,
     /// Those whose files could not be read for a move, and which therefore go without them.
     uncopyable: Mutex<BTreeSet<DatabaseId>>,
+    /// The copies whose files have come from a faulty disk, and have yet to open here.
+    pub brought_damage: Mutex<BTreeSet<DatabaseId>>,
     /// Those whose opening has gone on for long.
     slow_to_open: Mutex<BTreeSet<DatabaseId>>,
     /// As of the last look.
@@ -157,6 +161,7 @@ impl Volumes {
             identify,
             unopened: Mutex::default(),
             uncopyable: Mutex::default(),
+            brought_damage: Mutex::default(),
             slow_to_open: Mutex::default(),
             has_recalled_lies: AtomicBool::new(false),
             copy_folders: Mutex::default(),

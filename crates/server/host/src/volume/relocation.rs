@@ -181,8 +181,9 @@ impl Relocation {
 async fn move_working_copy(host: Host, database: DatabaseId, reason: Arc<Volume>) {
     let from = host.0.volumes.of(database);
     let moving = async {
-        // What a lying disk has lost would be held against the new one.
-        if host.is_broken(database) || from.uncopyable.lock().contains(&database) {
+        if (host.is_broken(database) && !host.only_lies(&from))
+            || from.uncopyable.lock().contains(&database)
+        {
             return host.move_without_files(database).await;
         }
         host.can_spare_copy(database, host.me()).await?;
@@ -255,6 +256,13 @@ impl Host {
             || (is_retiring && volume.slow_to_open.lock().contains(&database))
             || (is_seen && self.fault_for_copies(&volume).is_some())
             || (self.status_of(database)).is_some_and(|it| it.disk_trouble.is_some())
+    }
+
+    /// Whether it is being retired, and has no fault but its lies. Its files can then be copied.
+    pub(super) fn only_lies(&self, volume: &Volume) -> bool {
+        self.0.volumes.duty(volume.number) == Duty::Retire
+            && *volume.presence.borrow() == Presence::There
+            && volume.pacer.disk_keeps_lying(self.now().monotonic)
     }
 
     async fn end_filling(&self, disk: DiskNumber) {
