@@ -26,10 +26,10 @@ None of the other options was built, and nothing was timed.
 |---|---|
 | Seed a second copy on the same node | Records, links and ackers name a copy by its node |
 | Close the copy, and copy its files | It is out of service for the whole time |
-| Seed it, but only once the record has dropped it | It ends the wait for a forcing, but still leaves two copies. Kept for disks that fail or lie |
+| Seed it, but only once the record has dropped it | It ends the wait for a forcing, but still leaves two copies. Kept for copies that have stopped working |
 | **Copy the files while the copy serves, note its writes, and close it only for the last of them** | Built. To the database it is a restart, which the model and the simulator cover |
 
 The disk queue notes each write when it ends, so a piece that was read while it was being written is copied again. All that is written is read back before the copy closes for good.
 The copy keeps its folder id. So a manifest that loses its write now gives an old disk under the present id, where it gave a former id. That is one lying disk.
 
-A lying disk's files are not copied, since its lost writes would be held against the new disk.
+The files of a lying or failing disk [are copied too](bugs/copy-left-a-faulty-disk-empty.md), under a new id.

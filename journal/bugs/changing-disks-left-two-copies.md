@@ -6,7 +6,7 @@
 
 **Cause.** The copy took a new folder id and no files, though the record still listed it as an acker.
 
-**Fix.** Its files are [copied while it serves](../one-inventory.md), and it keeps its id. A copy on a failing or lying disk still starts empty, but only after a read of the record shows it dropped, or beside a lone active.
+**Fix.** Its files are [copied while it serves](../one-inventory.md), and it keeps its id. A copy that has stopped working still starts empty, but only after a read of the record shows it dropped, or beside a lone active.
 
 **Cost.** Each write passes one more lock, which notes it if its file is being copied. No copy changes disks while etcd is down.
 

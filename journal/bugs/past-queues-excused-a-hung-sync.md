@@ -9,6 +9,8 @@
 **Fix.** On such a disk a sync may take only 5 s more than that longest wait: 12 s after waits of 7. Waits of under 1.7 s earn what they did before, and a disk with any slow request in the last 3 s is judged as before,
 so [saturated disks](equally-slow-disks-passed-databases-round.md) pass nothing round.
 
+Even that excuse ends once writers must wait for the checkpoint. The sync then counts as hung at 2 s, as the log's does. Until then no mail waits for it.
+
 **Cost.** A sync that is 5 s slower than anything in the last minute moves the active, though it might have ended. A shorter one cannot be told from the next long sync of a busy disk.
 
-**Test.** `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long`.
+**Tests.** `long_queues_that_are_over_excuse_no_sync_that_holds_up_mail`, and `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long`.

@@ -10,6 +10,8 @@
 
 **Cost.** Every removal of a node that had copies now reads those databases through, which takes hours for large ones.
 
-**Left.** What an unmounted data folder has in `set-aside` is unknown, as it is for a node that is down.
+**What it had set aside** was still unknown, as it was for a node that is down. So a node now notes in the coordinator which of its data folders has such files, within 3 s.
+Only a node that runs on that very folder takes the note back, and the removal is refused until then. That costs one read of etcd at each start, and one a minute while anything is set aside.
+A folder that is lost before the coordinator has the note stays unknown.
 
 **Test.** `test_unmounted_removal`.

@@ -1,6 +1,6 @@
 //! Log that the ring is slow to come round to is zeroed, by the rules that hold for reusing it (I9).
 
-use candor_disk::{Disk, FileKind};
+use candor_disk::{Buffer, Disk, FileKind};
 use candor_replica::NodeId;
 use candor_sim::cluster::{Cluster, NODES};
 use candor_store::MIN_LOG_BYTES;
@@ -85,6 +85,26 @@ fn zeros_that_a_disk_has_dropped_are_written_again() {
     cluster.disk(node).inner().write(log, 0, &mail).unwrap();
     assert!(bytes_in_ring(&cluster, node) > 0);
     cluster.run_for(60 * SECOND);
+    assert_eq!(bytes_in_ring(&cluster, node), 0);
+    cluster.finish();
+}
+
+#[test]
+fn what_a_cut_tail_has_left_beyond_the_logs_end_is_zeroed() {
+    let mut cluster = Cluster::calm_with_short_lived_log(0);
+    let (node, log) = (NODES[0], cluster.file(FileKind::Log));
+    stop_clients(&mut cluster);
+    deliver_long(&mut cluster, COLD..COLD + 1);
+    let (offset, tail) = (
+        log_end(&cluster).0.next_multiple_of(1 << 16),
+        Buffer::padded(&[7; 400_000]),
+    );
+    (cluster
+        .disk(node)
+        .inner()
+        .write(log, offset, &[tail.into()]))
+    .unwrap();
+    idle(&mut cluster);
     assert_eq!(bytes_in_ring(&cluster, node), 0);
     cluster.finish();
 }

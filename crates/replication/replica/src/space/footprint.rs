@@ -43,6 +43,8 @@ pub(crate) struct Footprint {
     /// The part of the ring that has been written.
     pub log_bytes: u64,
     pub ring_bytes: u64,
+    /// It has run for an hour, so it is no trial, and takes its whole ring however much is free.
+    pub is_established: bool,
     pub twin: TwinNeed,
 }
 
@@ -60,6 +62,7 @@ impl Footprint {
                 .next_multiple_of(STEP_BYTES),
             log_bytes: end.0.min(ring_bytes).next_multiple_of(STEP_BYTES),
             ring_bytes,
+            is_established: store.has_old_log(),
             twin: TwinNeed {
                 ring_bytes,
                 checkpoint: store.checkpoint().position.0,
@@ -82,7 +85,7 @@ impl Footprint {
         let page_bytes = self.page_bytes + reserve.bytes + for_splits.max(for_flags);
         match kind {
             FileKind::Pages => page_bytes,
-            FileKind::Log if reserve.has_whole_ring => self.ring_bytes,
+            FileKind::Log if reserve.has_whole_ring || self.is_established => self.ring_bytes,
             FileKind::Log => {
                 let for_deleting = LOG_FOR_DELETING_A_BYTE * self.page_bytes;
                 (self.log_bytes + reserve.bytes + for_deleting).min(self.ring_bytes)

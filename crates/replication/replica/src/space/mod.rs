@@ -45,7 +45,7 @@ const MIN_TWIN_RESERVE_BYTES: u64 = 4 * MIB;
 /// Enough to flag every other one of five million messages.
 const MAX_FLAG_RESERVE_BYTES: u64 = 32 * MIB;
 /// With less to spare, the rings take all their space before another program can. Until then they
-/// take it as they grow, so that a cluster with little mail has small files.
+/// take it as they grow, so that a new cluster has small files.
 const WHOLE_RINGS_BELOW_BYTES: u64 = 2 << 30;
 
 /// By how many bytes a page file may grow, or why no data may be added even to its free pages.

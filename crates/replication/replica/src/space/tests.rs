@@ -203,3 +203,29 @@ fn a_disk_with_little_to_spare_keeps_a_whole_ring_and_room_for_flags() {
         assert_eq!(disk.write(FileId { database, kind }, offset, &data), Ok(()));
     }
 }
+
+fn assert_ring_outlasts_a_disk_that_is_filled_at_once(footprint: Footprint) {
+    let (gauge, disk, database) = (SpaceGauge::default(), MemoryDisk::new(), DatabaseId(0));
+    disk.set_capacity(Some(100 * GIB));
+    gauge.note_footprint(database, footprint);
+    (0..3).for_each(|_| gauge.sample(&disk));
+    disk.set_capacity(Some(disk.used_bytes()));
+    let (kind, data) = (FileKind::Log, [Buffer::zeroed(MIB as usize).into()]);
+    let written = disk.write(FileId { database, kind }, footprint.ring_bytes - MIB, &data);
+    assert!(written.is_ok(), "the ring lacks its blocks");
+}
+
+#[test]
+fn an_established_copy_has_its_ring_on_a_disk_that_is_filled_at_once() {
+    assert_ring_outlasts_a_disk_that_is_filled_at_once(Footprint {
+        is_established: true,
+        ..new_copy(64 * MIB)
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the ring lacks its blocks")]
+fn so_has_a_copy_in_its_first_hour() {
+    assert_ring_outlasts_a_disk_that_is_filled_at_once(new_copy(64 * MIB));
+}

@@ -4,6 +4,7 @@
 //! 2. Its pages and the map are read back, by the same rules as before the ring reuses log (I9).
 //! 3. A root is saved that no longer names the old log.
 //! 4. The old log is overwritten, a piece at a time, while the log's writer stands aside.
+//!    So is what lies beyond the log's end, where a tail that was cut or torn may be left.
 //! 5. A disk may drop those writes, to the log or to its twin. So they are made again one period
 //!    later, and then once in many periods.
 //!
@@ -11,7 +12,7 @@
 
 use std::time::Duration;
 
-use candor_disk::BLOCK_BYTES;
+use candor_disk::{BLOCK_BYTES, FileKind};
 
 use crate::Position;
 use crate::log::{self, Stretch};
@@ -30,6 +31,8 @@ const SAVES_A_PERIOD: u32 = 12;
 pub(super) struct Zeroing {
     pub old_log: OldLog,
     has_just_grown: bool,
+    /// How much of what lies beyond the log's end has been zeroed in this period.
+    zeroed_beyond_bytes: u64,
     /// The time up to which `old_log` has aged.
     aged_until: Option<Duration>,
 }
@@ -76,6 +79,7 @@ impl Zeroing {
             it.zeroed_twice_before = Position(0);
         }
         it.repeat_before = it.zeroed_before;
+        self.zeroed_beyond_bytes = 0;
         self.has_just_grown = noted > it.old_before;
         (it.old_before, it.noted, it.noted_for_ms) = (noted, Some(checkpoint), 0);
     }
@@ -110,10 +114,18 @@ impl Store {
             true => (old_log.zeroed_before, old_log.old_before),
             false => (old_log.zeroed_twice_before, old_log.repeat_before),
         };
-        if !is_due(from, until) || !self.unconfirmed().is_empty() {
+        if !self.unconfirmed().is_empty() {
             return;
         }
-        if self.checkpoints.root.first_boundary() < until {
+        if !is_due(from, until) {
+            let has_changed = old_log.zeroed_twice_before < old_log.old_before;
+            if (has_changed || old_log.periods <= 1)
+                && self.has_old_log()
+                && old_log.old_before <= limit
+            {
+                self.zero_beyond_end();
+            }
+        } else if self.checkpoints.root.first_boundary() < until {
             self.give_up_log_before(until);
         } else if !self.log.is_writing() {
             let from = from.max(in_ring_from).block_start();
@@ -127,6 +139,42 @@ impl Store {
             }
             self.zero(from, to);
         }
+    }
+
+    /// Whether the copy has run for a whole period, over all its starts.
+    pub fn has_old_log(&self) -> bool {
+        self.read_back.old_log().old_before > Position(0)
+    }
+
+    /// It works back from as far as a tail can reach, since the log's end may be moving on.
+    fn zero_beyond_end(&mut self) {
+        let (config, end) = (self.config, self.end().position);
+        if self.log.is_writing() || self.applied().position < self.log.reach() {
+            return;
+        }
+        let zeroing = &mut self.read_back.zeroing;
+        let span = (3 * config.max_record_bytes()).next_multiple_of(PIECE_BYTES);
+        let left = span - zeroing.zeroed_beyond_bytes;
+        let to = end.0.next_multiple_of(BLOCK_BYTES as u64) + left;
+        let bytes = left.min(PIECE_BYTES).min((to - 1) % config.log_bytes + 1);
+        // The last lap's records lie there too, and may still be needed.
+        if bytes == 0 || to > zeroing.old_log.zeroed_before.0 + config.log_bytes {
+            return;
+        }
+        zeroing.zeroed_beyond_bytes += bytes;
+        let (file, offset) = (config.file(FileKind::Log), (to - bytes) % config.log_bytes);
+        self.log.stand_aside();
+        self.proceed(Routine::start(move |io| async move {
+            let zeroing = async {
+                let bytes = bytes.min(io.length(file).await?.saturating_sub(offset));
+                if bytes > 0 {
+                    io.write(file, offset, &vec![0; bytes as usize]).await?;
+                    io.sync(file).await?;
+                }
+                Ok(None)
+            };
+            Finished::LogMended(zeroing.await)
+        }));
     }
 
     /// Once all is zeroed, only the end of a period is worth a checkpoint.
