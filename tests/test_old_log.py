@@ -1,5 +1,6 @@
 """Deleted mail leaves the log of a database that gets no more mail."""
 
+import time
 from collections.abc import Callable
 
 from harness import mail
@@ -45,7 +46,10 @@ class IdleDatabase(ClusterCase):
             if not holders():
                 return True
             before_each_step()
-            clock.jump_monotonic(step_seconds)
+            # A copy counts its time from its first patrol on, so it may miss the first jump.
+            for _ in range(3):
+                time.sleep(0.5)
+                clock.jump_monotonic(step_seconds / 3)
             return False
 
         wait_until(is_gone_a_step_later, lambda: f"the mail to leave {holders()}", 180, pause=3)

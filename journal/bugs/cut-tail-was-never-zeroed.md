@@ -6,7 +6,7 @@
 
 **Cause.** The zeroing of old log ended at a checkpoint. A cut tail lies beyond the log's end.
 
-**Fix.** After each zeroing of old log, and daily, a copy also zeroes as far beyond the end as a tail can reach. It does so only while all its records are applied, and where the last lap is zeroed already.
+**Fix.** After each zeroing of old log, a copy also zeroes as far beyond the end as a tail can reach. It does so only while all its records are applied, and where the last lap is zeroed already.
 
 **Cost.** Up to 12 MiB of writes an hour for a quiet copy, and as much for its twin.
 

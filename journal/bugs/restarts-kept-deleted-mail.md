@@ -6,7 +6,7 @@
 
 **Cause.** Both hours were counted from the process's start.
 
-**Fix.** The root has the age of the log and how far it is zeroed, after the fields that earlier releases read. An idle copy saves that every 5 minutes until all is zeroed, and then hourly.
+**Fix.** The root has the age of the log and how far it is zeroed, after the fields that earlier releases read. An idle copy saves that every 5 minutes until all is zeroed.
 An uploader's first round of upkeep comes after 5 minutes.
 
 **Cost.** Those checkpoints, and one pruning soon after each start. A run of under 5 minutes may count for nothing.

@@ -1,7 +1,7 @@
 //! Log that the ring is slow to come round to is zeroed, by the rules that hold for reusing it (I9).
 
 use candor_disk::{Buffer, Disk, FileKind};
-use candor_replica::NodeId;
+use candor_replica::{NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES};
 use candor_store::MIN_LOG_BYTES;
 
@@ -84,6 +84,10 @@ fn zeros_that_a_disk_has_dropped_are_written_again() {
     assert_eq!(bytes_in_ring(&cluster, node), 0);
     cluster.disk(node).inner().write(log, 0, &mail).unwrap();
     assert!(bytes_in_ring(&cluster, node) > 0);
+    cluster.set_repair(RepairSettings {
+        scrub_every: 5 * SECOND,
+        ..RepairSettings::default()
+    });
     cluster.run_for(60 * SECOND);
     assert_eq!(bytes_in_ring(&cluster, node), 0);
     cluster.finish();

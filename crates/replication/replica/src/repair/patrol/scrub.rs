@@ -102,6 +102,7 @@ impl Scrub {
                 Some(_) => {}
                 None => {
                     cx.store.check_metadata();
+                    cx.store.zero_old_log_again();
                     cx.cases.counts.scrub_passes += 1;
                     self.stage = Stage::Resting;
                 }

@@ -6,7 +6,7 @@
 //! 4. The old log is overwritten, a piece at a time, while the log's writer stands aside.
 //!    So is what lies beyond the log's end, where a tail that was cut or torn may be left.
 //! 5. A disk may drop those writes, to the log or to its twin. So they are made again one period
-//!    later, and then once in many periods.
+//!    later, and then after the scrubber's passes.
 //!
 //! The copy is then like one that was seeded at that position.
 
@@ -22,7 +22,7 @@ use crate::store::{Finished, Store};
 
 /// Commits wait for the write of one piece.
 const PIECE_BYTES: u64 = 256 << 10;
-/// With the usual period, all old log is zeroed anew once a day.
+/// With the usual period, all old log is zeroed anew once a day at most.
 const PERIODS_A_REPEAT: u8 = 24;
 /// An idle copy makes no checkpoints of its own.
 const SAVES_A_PERIOD: u32 = 12;
@@ -52,8 +52,13 @@ impl Zeroing {
             ]
             .is_sorted()
         };
+        let mut old_log = Some(root.old_log).filter(is_possible).unwrap_or_default();
+        // It has been idle since for an unknown time.
+        if old_log.zeroed_twice_before == root.checkpoint.position {
+            old_log.periods = PERIODS_A_REPEAT;
+        }
         Self {
-            old_log: Some(root.old_log).filter(is_possible).unwrap_or_default(),
+            old_log,
             ..Self::default()
         }
     }
@@ -74,10 +79,7 @@ impl Zeroing {
         if u128::from(it.noted_for_ms) < period.as_millis() {
             return;
         }
-        it.periods = it.periods.saturating_add(1) % PERIODS_A_REPEAT;
-        if it.periods == 0 {
-            it.zeroed_twice_before = Position(0);
-        }
+        it.periods = it.periods.saturating_add(1);
         it.repeat_before = it.zeroed_before;
         self.zeroed_beyond_bytes = 0;
         self.has_just_grown = noted > it.old_before;
@@ -119,7 +121,7 @@ impl Store {
         }
         if !is_due(from, until) {
             let has_changed = old_log.zeroed_twice_before < old_log.old_before;
-            if (has_changed || old_log.periods <= 1)
+            if (has_changed || old_log.periods == 0)
                 && self.has_old_log()
                 && old_log.old_before <= limit
             {
@@ -177,13 +179,23 @@ impl Store {
         }));
     }
 
-    /// Once all is zeroed, only the end of a period is worth a checkpoint.
+    /// Call it after each pass of the scrubber.
+    pub fn zero_old_log_again(&mut self) {
+        let zeroing = &mut self.read_back.zeroing;
+        if zeroing.old_log.periods >= PERIODS_A_REPEAT {
+            (zeroing.old_log.periods, zeroing.zeroed_beyond_bytes) = (0, 0);
+            zeroing.old_log.zeroed_twice_before = Position(0);
+        }
+    }
+
+    /// Once all is zeroed, the age is worth no checkpoint.
     fn save_age(&mut self) {
         let (saved, it) = (self.checkpoints.root.old_log, self.read_back.old_log());
         let unsaved = Duration::from_millis(it.noted_for_ms.abs_diff(saved.noted_for_ms).into());
         let has_work = saved.zeroed_twice_before < self.checkpoint().position;
-        let is_due = it.periods != saved.periods
-            || (has_work && unsaved >= self.config.old_log_after / SAVES_A_PERIOD);
+        let is_due = has_work
+            && ((it.noted, it.old_before) != (saved.noted.or(it.noted), saved.old_before)
+                || unsaved >= self.config.old_log_after / SAVES_A_PERIOD);
         if is_due && self.unsaved_bytes() == 0 && !self.is_behind_root() {
             self.checkpoints.request_if_idle();
         }
