@@ -97,6 +97,8 @@ class FaultyOldDisk(TwoDisks):
         self.cluster.checkpoint()
         self.order("retire", 1, "--wait")
         self.assertIn("with all its files", self.node.logged())
+        # They go once the new copy has been verified.
+        wait_until(lambda: not disk_reports(self.node)[1]["old_copies"], self.describe, 120)
         self.assert_copies_identical()
         self.assert_has_all_mail()
         self.assertEqual({it["disk"] for it in self.cluster.incidents()}, {str(self.node.data / "disk1")})

@@ -7,7 +7,7 @@
 **Cause.** The files might lack commits, and their damage would have been held against the new disk.
 
 **Fix.** The files are copied all the same, without any megabyte of log or pages that cannot be read. Since they may lack commits, they get a new folder id, by the rules for a copy that starts empty.
-Until their first verification, which follows at once, their bad pages count as missing, and not as lies of the new disk.
+Until their first verification, which comes before the old files are deleted, their bad pages count as missing, and not as lies of the new disk.
 
 **Cost.** A retirement reads the faulty disk through.
 
