@@ -48,6 +48,25 @@ class Twins(ClusterCase):
     def test_so_do_those_that_get_their_old_times_back(self) -> None:
         self.overwrite_with_older_logs(keeps_times=True)
 
+    def test_a_twin_that_is_ahead_brings_no_stale_block_into_the_log(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        node = self.cluster.node(self.cluster.databases()[0]["active"])
+        log, twin = node.data / "db0/log", node.data / "db0/twin"
+        node.lmtp().deliver(USER, mail.message("the first", 200_000))
+        self.cluster.checkpoint()
+        older = log.read_bytes()
+        node.lmtp().deliver(USER, mail.message("the last", 60_000))
+        node.kill()
+        log.write_bytes(older + b"x" * 200_000)
+        with open(twin, "r+b") as file:
+            file.seek(50_000)
+            file.write(b"stale")
+        node.start()
+        wait_until(lambda: "twin has supplied" in node.logged(), "the twin's records")
+        self.cluster.wait_healthy()
+        self.assertEqual(self.cluster.verify(0)["findings"], [])
+        self.assertNotIn("is damaged", node.logged())
+
     def overwrite_with_older_logs(self, keeps_times: bool) -> None:
         self.start(databases=1, users=1).wait_healthy()
         logs = [node.data / "db0/log" for node in self.cluster.nodes]

@@ -6,7 +6,7 @@
 
 **Cause.** The records of the two files were compared only if the log's file was the newer.
 
-**Fix.** Every opening compares the records. If the twin's reach further, its blocks are copied into the log, so a twin that lacks old log takes none away.
+**Fix.** Every opening compares the records. If the twin's reach further, those from the checkpoint on are copied into the log. Copying all its blocks was tried first: one that a power cut had left stale then damaged a sound log (`test_mixed`).
 A log with records that the twin's history lacks is set aside, as before. A twin whose records end sooner is brought up to date.
 
 **Cost.** Each opening reads the flush map and the log since the checkpoint three times, where it read them once.

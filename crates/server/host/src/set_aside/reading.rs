@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -149,6 +150,27 @@ pub(super) fn read_contents_with(
             folder.display()
         ))),
         false => Ok(contents),
+    }
+}
+
+/// The positions of the records from the checkpoint on that the file called `log_name` has, and its ring's size.
+pub(super) fn read_valid_log(
+    folder: &Path,
+    log_name: &str,
+    config: Config,
+) -> io::Result<(Range<u64>, u64)> {
+    let disk = Entry {
+        log_name,
+        ..Entry::new(folder)
+    };
+    let opened = Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk);
+    let store = opened.map_err(io::Error::other)?;
+    match disk.has_failed.into_inner() {
+        true => Err(io::Error::other(format!("{log_name} gives read errors"))),
+        false => Ok((
+            store.checkpoint().position.0..store.end().position.0,
+            store.config().log_bytes,
+        )),
     }
 }
 

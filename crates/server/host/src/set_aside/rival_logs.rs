@@ -5,6 +5,7 @@
 use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -14,7 +15,7 @@ use candor_disk::{
 };
 use candor_store::Config;
 
-use super::reading::read_contents_with;
+use super::reading::{read_contents_with, read_valid_log};
 use super::{SetAside, sync};
 use crate::volume::Contents;
 
@@ -50,7 +51,8 @@ impl SetAside {
                 Ordering::Equal => {}
                 Ordering::Less => _ = mark_twin_outdated(&folder),
                 Ordering::Greater if in_twin.includes(&in_log) => {
-                    copy_blocks(&twin, &log)?;
+                    let (positions, ring_bytes) = read_valid_log(&folder, TWIN_NAME, config)?;
+                    copy_records(&twin, &log, positions, ring_bytes)?;
                     tracing::warn!("{} has supplied what the log lacked", twin.display());
                 }
                 // The log keeps its second name, and so is judged like any other rival.
@@ -124,24 +126,27 @@ impl SetAside {
     }
 }
 
-/// Writes the twin's blocks over the log's, but for its blank ones: a short or new twin lacks old log.
+/// Only these records have been checked. Elsewhere the twin may be short, or stale from a power cut.
 #[expect(
     clippy::disallowed_methods,
     reason = "a crash leaves the twin, and the next opening goes on"
 )]
-fn copy_blocks(twin: &Path, log: &Path) -> io::Result<()> {
-    let twin = File::open(twin)?;
-    let length = twin.metadata()?.len();
-    let mut twin = BufReader::with_capacity(1 << 20, twin);
-    let log = File::options().read(true).write(true).open(log)?;
-    let (mut block, mut old) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
-    for offset in (0..length / BLOCK_BYTES as u64).map(|it| it * BLOCK_BYTES as u64) {
-        twin.read_exact(&mut block)?;
-        if block != [0; BLOCK_BYTES]
-            && (log.read_exact_at(&mut old, offset).is_err() || old != block)
-        {
-            log.write_all_at(&block, offset)?;
-        }
+fn copy_records(
+    twin: &Path,
+    log: &Path,
+    mut positions: Range<u64>,
+    ring_bytes: u64,
+) -> io::Result<()> {
+    let (twin, log) = (File::open(twin)?, File::options().write(true).open(log)?);
+    while !positions.is_empty() {
+        let offset = positions.start % ring_bytes;
+        let bytes = (positions.end - positions.start)
+            .min(ring_bytes - offset)
+            .min(1 << 20);
+        let mut piece = vec![0; bytes as usize];
+        twin.read_exact_at(&mut piece, offset)?;
+        log.write_all_at(&piece, offset)?;
+        positions.start += bytes;
     }
     log.sync_data()
 }
