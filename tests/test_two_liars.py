@@ -223,3 +223,31 @@ class StandIns(Moves, ClusterCase):
         await_reason("only these nodes can tell")
         in_parallel(lambda node: node.start(), stand_ins[:2])
         await_reason("lost committed log")
+
+
+class SmallFleet(Moves, ClusterCase):
+    uses_etcd = True
+
+    def test_without_etcd_and_the_third_copy_a_node_without_a_copy_saves_the_position(self):
+        cluster = self.start(nodes=5, databases=1, users=1, cache_mib=4, faulty_disks=True)
+        cluster.wait_healthy()
+        active, (acker, third) = self.active(), self.passives()
+        third.kill()
+
+        def ackers():
+            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
+            return json.loads(record)["assignment"]["ackers"]
+
+        wait_until(lambda: ackers() == [acker.id], "the ackers")
+        self.etcd.kill()
+        for node in (active, acker):
+            node.fault("start-cache-fault")
+        with contextlib.closing(active.lmtp()) as lmtp:
+            lmtp.deliver(USER, mail.message("precious", SIZE))
+        for step in ("pause", "kill"):
+            for node in cluster.others(third):
+                getattr(node, step)()
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), cluster.nodes[3:])
+        in_parallel(lambda node: node.start(), cluster.nodes[:3])
+        wait_until(lambda: "lost committed log" in str(cluster.databases()[0].get("reason")), cluster.summary)

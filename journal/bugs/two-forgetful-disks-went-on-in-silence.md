@@ -56,7 +56,7 @@ A node without a copy counted as a third party too, and no activation could know
 | Two of the active's three *stand-ins*, among eight nodes or more | The same files | The activation needs two of the three |
 | etcd | The active's note | No activation does without it |
 
-They are told in that order, each when the one before is down, suspect or late. If all fail, the reply goes without them.
+They are told in that order, each when the one before is down, suspect or late. The last resorts are under "Misses".
 
 | Option | Verdict |
 |---|---|
@@ -70,7 +70,17 @@ A database whose holders have restarted together also waits if two of its three 
 While the third copy is out, and there are no stand-ins, each change is as slow as etcd. To skip a slow one would bring the loss back, as the model's `SlowCoordinatorIsSkipped` shows.
 Over eight nodes, notes in etcd are spaced out in proportion, so that a whole fleet writes at most 1.1 MB/s. Among 150 nodes a reply that needs etcd may wait half a second. Both figures are arithmetic.
 
-**Left.** The third copy is out, and etcd and the stand-ins are down: [no design can tell](../what-no-design-keeps.md). Before `upgrade finish` nodes save nothing. A removed node takes its notes with it.
+**Misses,** found by the tester of this fix. Each needs the third copy to be out.
+
+| Nobody saved the position, or was heard, if | Now |
+|---|---|
+| Only the active was cut off from etcd | The acker's node writes the note |
+| etcd was down, and there were no stand-ins, or they were copies | As a last resort any node that is up saves it |
+| Stand-ins merely echoed, before `upgrade finish` | Until then there are none, so etcd is told |
+| A party had failed a moment before | Each reply tries it afresh, and waits for up to 50 ms. While etcd hangs and a copy is out, that costs each change up to 0.2 s, by arithmetic |
+| A removal took the cluster below eight nodes while the database waited | Its stand-ins are still waited for, down to six nodes |
+
+**Left.** A party that has failed counts as down while it takes over 50 ms. A node that was the last resort is heard only if it is up. With no other node and no etcd, [no design can tell](../what-no-design-keeps.md). Before `upgrade finish` nodes save nothing. A removed node takes its notes with it.
 
 **Tests.** `test_two_liars`, above all `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` and `StandIns`, which fail without this fix.
 The model `third_parties`. The last four scenarios of the simulator's `two_liars`.

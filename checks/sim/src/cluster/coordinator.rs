@@ -268,6 +268,11 @@ impl Cluster {
     /// The same, and as if no third party could be told of any commit.
     pub fn stop_noting_commits(&mut self) {
         self.stop_regular_notes();
+        self.tell_no_third_party();
+    }
+
+    /// Only the regular notes are left then.
+    pub fn tell_no_third_party(&mut self) {
         self.coordinator.tells_third_parties = false;
     }
 

@@ -49,6 +49,7 @@ fn a_passive_notes_the_commits_of_an_active_that_cannot() {
             cluster.back_up_disk(active);
             cluster.back_up_disk(acker);
             cluster.cut_off_coordinator(active);
+            cluster.tell_no_third_party();
             deliver_long(cluster, COLD..COLD + 1);
             cluster.run_for(10 * SECOND);
             assert_waits_for_lost_log(cluster, [active, acker]);
@@ -294,4 +295,18 @@ fn the_coordinator_knows_of_mail_that_came_while_the_third_node_was_up_but_no_ac
         bring_back(cluster, [active, acker]);
     };
     needs(Sabotage::TellDroppedAcker, script);
+}
+
+#[test]
+fn the_acker_writes_the_note_before_the_reply_of_an_active_that_cannot() {
+    needs(Sabotage::NoThirdParty, |cluster, [active, acker, third]| {
+        stop_clients(cluster);
+        cluster.stop_regular_notes();
+        cluster.kill(third);
+        await_acker(cluster, acker);
+        cluster.cut_off_coordinator(active);
+        lose_mail_that_the_third_copy_lacks(cluster, [active, acker, third]);
+        assert_waits(cluster, WaitReason::LostLog);
+        bring_back(cluster, [active, acker]);
+    });
 }

@@ -2,10 +2,10 @@
 //!
 //! Two disks hold a commit. If both forget it, the database waits only if somebody else knows its
 //! position. So the active's node holds the reply until one *group* has saved that: the third copy's
-//! node, most of the stand-ins, or the coordinator. It goes on without them only when each has failed.
+//! node, most of the stand-ins, or the coordinator.
 //!
-//! A dead node must not hold up a start, so no activation waits for a copy that was dropped as an acker.
-//! Its node is therefore only the last resort.
+//! If all have failed, the acker's node tries the coordinator, and last of all any other node saves the
+//! position. An activation hears that one only if it is up, since a dead node must not hold up a start.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,11 +23,14 @@ pub const THIRD_PARTY_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(7);
 /// Longer, so that a busy fleet's changes do not fill the coordinator.
 const HEAD_START_OF_STAND_INS: Duration = Duration::from_millis(100);
+const MAX_OTHER_NODES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
     Node(NodeId),
     Coordinator,
+    /// That node writes the note, since only the active may be cut off from the coordinator.
+    CoordinatorThrough(NodeId),
 }
 
 #[derive(Debug)]
@@ -41,6 +44,37 @@ struct Group {
 }
 
 impl Group {
+    fn of_one(party: Party) -> Self {
+        Self {
+            awaited: vec![party],
+            missing: 1,
+            head_start: HEAD_START,
+            is_slow: false,
+        }
+    }
+
+    fn of_any_node(holders: &Holders, links: Links) -> Option<Self> {
+        let has_no_copy = |node: &&NodeId| {
+            **node != holders.active
+                && Some(**node) != holders.acker
+                && !holders.others.contains(node)
+        };
+        // Unless the acker is known, any other copy may be the second holder.
+        let copies = holders.others.iter().filter(|_| holders.acker.is_some());
+        let nodes = copies
+            .chain(links.nodes.iter().filter(has_no_copy))
+            .copied();
+        let nodes = Vec::from_iter(nodes.filter(|&it| (links.is_up)(it)).take(MAX_OTHER_NODES));
+        Self::of(&nodes, 1, HEAD_START, links).or_else(|| {
+            Self::of(
+                &holders.others,
+                holders.others.len().max(1),
+                HEAD_START,
+                links,
+            )
+        })
+    }
+
     /// `None` if too few of the `nodes` are up.
     fn of(nodes: &[NodeId], missing: usize, head_start: Duration, links: Links) -> Option<Self> {
         let up = || nodes.iter().copied().filter(|&it| (links.is_up)(it));
@@ -58,8 +92,8 @@ impl Group {
 pub struct ThirdParties {
     told: Vec<Group>,
     untold: VecDeque<Group>,
-    /// It is told only once all others have failed.
-    last_resort: Option<Group>,
+    /// Each is told only once all before it have failed.
+    last_resorts: VecDeque<Group>,
 }
 
 /// Whether it is a change whose effect a client can see.
@@ -77,33 +111,32 @@ impl ThirdParties {
             HEAD_START,
             links,
         );
-        let (third, last_resort) =
-            match holders.are_others_ackers || Sabotage::TellDroppedAcker.is_on() {
-                true => (third, None),
-                false => (None, third),
-            };
+        let third =
+            third.filter(|_| holders.are_others_ackers || Sabotage::TellDroppedAcker.is_on());
         let stand_ins = Group::of(&stand_ins, STAND_IN_QUORUM, HEAD_START_OF_STAND_INS, links);
         let (slow, mut well): (VecDeque<_>, _) = third
             .into_iter()
             .chain(stand_ins)
             .partition(|it| it.is_slow);
-        well.push_back(Group {
-            awaited: vec![Party::Coordinator],
-            missing: 1,
-            head_start: HEAD_START,
-            is_slow: false,
-        });
+        well.push_back(Group::of_one(Party::Coordinator));
         well.extend(slow);
+        let through_acker = holders
+            .acker
+            .map(Party::CoordinatorThrough)
+            .map(Group::of_one);
         Self {
             told: Vec::new(),
             untold: well,
-            last_resort,
+            last_resorts: through_acker
+                .into_iter()
+                .chain(Group::of_any_node(holders, links))
+                .collect(),
         }
     }
 
     /// Returns those to tell now. Call it at first, and again after each [`Self::head_start`].
     pub fn next_group(&mut self) -> Vec<Party> {
-        let last_resort = || self.last_resort.take_if(|_| self.told.is_empty());
+        let last_resort = || self.last_resorts.pop_front_if(|_| self.told.is_empty());
         let Some(group) = self.untold.pop_front().or_else(last_resort) else {
             return Vec::new();
         };
@@ -187,7 +220,14 @@ mod tests {
             [Party::Coordinator]
         );
         assert!(!parties.may_reply());
-        parties.take_answer(Party::Coordinator, false);
+        let through = Party::CoordinatorThrough(NodeId(4));
+        assert_eq!(parties.take_answer(Party::Coordinator, false), [through]);
+        let any = parties.take_answer(through, false);
+        assert_eq!(any, [7, 0, 1].map(NodeId).map(Party::Node));
+        for party in any {
+            assert!(!parties.may_reply());
+            parties.take_answer(party, false);
+        }
         assert!(parties.may_reply());
     }
 }

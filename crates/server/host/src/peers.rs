@@ -186,6 +186,7 @@ impl Host {
             Question::History(database) => self.respond(asker, self.tell_history(database)),
             Question::Confirmed(database) => self.respond(asker, self.tell_confirmed(database)),
             Question::Remember(commits) => self.save_commits(commits, asker),
+            Question::Note(commits) => self.note_for_active(commits, asker),
             Question::SavedCommit(database, epoch) => {
                 self.tell_saved_commit(database, epoch, asker)
             }

@@ -94,6 +94,8 @@ pub(crate) enum Question {
     Remember(BTreeMap<DatabaseId, Lsn>),
     /// From level 5 on: the highest of those from before the epoch that the asker has claimed.
     SavedCommit(DatabaseId, Epoch),
+    /// From level 5 on: commits to note in the coordinator, which the asker cannot reach.
+    Note(BTreeMap<DatabaseId, crate::vouching::Commit>),
     /// From level 5 on: a question for a node that the asker cannot reach.
     Pass(NodeId, crate::peers::detours::Passed),
     /// From level 5 on: the coordinator's record, read just now by a node that can write it.

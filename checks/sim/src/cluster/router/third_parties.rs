@@ -173,13 +173,23 @@ impl Cluster {
                         false => (Duration::ZERO, Telling::Answer(party, false)),
                     }
                 }
-                Party::Coordinator => {
+                Party::Coordinator | Party::CoordinatorThrough(_) => {
+                    let writer = match party {
+                        Party::CoordinatorThrough(peer) => {
+                            (self.ping_transit(node, peer).is_some() && self.nodes[peer].is_awake())
+                                .then_some(peer)
+                        }
+                        _ => Some(node),
+                    };
                     let note = NotedCommit {
                         timeline,
                         position,
                         unix_seconds: 0,
                     };
-                    (NOTE_TIME, Telling::Answer(party, self.try_note(node, note)))
+                    (
+                        NOTE_TIME,
+                        Telling::Answer(party, writer.is_some_and(|it| self.try_note(it, note))),
+                    )
                 }
             };
             self.tell_holder(hold, delay, news);

@@ -42,7 +42,7 @@ impl Confirmations {
         let Some((answers, at)) = &self.answers else {
             return Vec::new();
         };
-        let missing = answers.missing_third_parties(claim);
+        let missing = answers.missing_third_parties(claim, cx.quorum.voters.removed.len());
         let may_have_news = |node: &NodeId| {
             *node == cx.me || cx.up.contains(node) || cx.quorum.voters.removed.contains(node)
         };

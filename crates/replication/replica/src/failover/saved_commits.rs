@@ -14,12 +14,18 @@ const STAND_INS: usize = 3;
 pub const STAND_IN_QUORUM: usize = STAND_INS / 2 + 1;
 /// A smaller cluster's notes do not fill the coordinator.
 const MIN_NODES_FOR_STAND_INS: usize = 8;
+/// A cluster that has shrunk to so many may have had stand-ins at its last commit.
+const MIN_NODES_AFTER_REMOVALS: usize = 6;
 
 /// The nodes with the next lower numbers, or else the lowest. An added node displaces none of them.
 pub fn stand_ins(active: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
     if nodes.len() < MIN_NODES_FOR_STAND_INS {
         return Vec::new();
     }
+    nodes_before(active, nodes)
+}
+
+fn nodes_before(active: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
     let mut others = Vec::from_iter(nodes.iter().copied().filter(|&it| it != active));
     others.sort();
     let end = others.partition_point(|&it| it < active).max(STAND_INS);
@@ -69,8 +75,13 @@ pub struct Confirmed {
 
 impl Confirmed {
     /// The silent nodes that may be alone in knowing of a commit of the `record`'s active.
-    pub(super) fn missing_third_parties(&self, record: &Assignment) -> Vec<NodeId> {
-        let mut stand_ins = stand_ins(record.active, &self.asked);
+    pub(super) fn missing_third_parties(&self, record: &Assignment, removed: usize) -> Vec<NodeId> {
+        let count = self.asked.len();
+        let mut stand_ins =
+            match count >= MIN_NODES_AFTER_REMOVALS && count + removed >= MIN_NODES_FOR_STAND_INS {
+                true => nodes_before(record.active, &self.asked),
+                false => Vec::new(),
+            };
         stand_ins.retain(|it| self.silent.contains(it));
         let is_needed = |node: &NodeId| {
             (record.ackers.contains(node) && record.ackers.len() > 1)
@@ -108,11 +119,17 @@ mod tests {
                 silent: nodes(silent.iter().copied()),
                 ..Confirmed::default()
             };
-            answers.missing_third_parties(&record)
+            answers.missing_third_parties(&record, 0)
         };
         assert_eq!(missing(&[0, 1, 4, 8]), []);
         assert_eq!(missing(&[0, 7]), nodes([7]));
         assert_eq!(missing(&[0, 2, 4]), nodes([2, 4]));
+        let shrunk = Confirmed {
+            asked: nodes(1..8),
+            silent: nodes([2, 4]),
+            ..Confirmed::default()
+        };
+        assert_eq!(shrunk.missing_third_parties(&record, 1), nodes([2, 4]));
     }
 
     #[test]

@@ -10,18 +10,23 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Holders, NodeId, NotedCommit};
-use candor_router::{Party, THIRD_PARTY_TIMEOUT, ThirdParties};
+use candor_router::{Links, Party, THIRD_PARTY_TIMEOUT, ThirdParties};
 use candor_store::{Epoch, Lsn};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Host;
+use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
 const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// A party that has failed may be well again, but must not hold up each reply for long.
+const FAILED_PARTY_TIMEOUT: Duration = Duration::from_millis(50);
 /// Bounds how fast a node fills etcd.
 const MIN_NOTE_INTERVAL: Duration = Duration::from_millis(10);
 /// A note has up to 70 bytes for each of the node's copies. So this keeps it to 140 KB a second.
@@ -29,7 +34,7 @@ const NOTE_INTERVAL_PER_COPY: Duration = Duration::from_micros(500);
 /// In a larger cluster each node waits longer still, so that all together write no more than so many would.
 const MAX_NODES_AT_FULL_RATE: usize = 8;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub point: Lsn,
     pub timeline: Epoch,
@@ -45,7 +50,7 @@ pub(super) struct PromptNotes(Mutex<BTreeMap<Party, Arc<Queue>>>);
 struct Queue {
     next: Mutex<Batch>,
     is_wanted: Notify,
-    /// No reply waits for it until it has answered again.
+    /// Replies wait only briefly for it, until it has answered again.
     has_failed: AtomicBool,
 }
 
@@ -70,7 +75,15 @@ impl Host {
         commit: Commit,
         holders: &Holders,
     ) {
-        let mut parties = self.with_links(|links| ThirdParties::new(holders, links));
+        let mut parties = self.with_links(|links| {
+            // A node without a copy is of no use until it can save a position.
+            let nodes = if self.nodes_save_commits() {
+                links.nodes
+            } else {
+                &[]
+            };
+            ThirdParties::new(holders, Links { nodes, ..links })
+        });
         let tell = |party| async move { (party, self.tell_party(party, database, commit).await) };
         let (mut answers, mut late_at) = (FuturesUnordered::new(), None);
         let mut further = parties.next_group();
@@ -104,8 +117,49 @@ impl Host {
             batch.has_heard.subscribe()
         };
         queue.is_wanted.notify_one();
-        let is_down = party == Party::Coordinator && !self.0.coordinator.is_reachable();
-        !is_down && !queue.has_failed.load(Ordering::Relaxed) && has_heard.changed().await.is_ok()
+        let is_down = || party == Party::Coordinator && !self.0.coordinator.is_reachable();
+        let has_failed = || queue.has_failed.load(Ordering::Relaxed);
+        if is_down() || has_failed() {
+            match timeout(FAILED_PARTY_TIMEOUT, has_heard.changed()).await {
+                Ok(outcome) => return outcome.is_ok(),
+                Err(_) if is_down() || has_failed() => return false,
+                // It has answered an earlier batch meanwhile.
+                Err(_) => {}
+            }
+        }
+        has_heard.changed().await.is_ok()
+    }
+
+    /// For an active that cannot reach the coordinator. Only the notes of a database's copies are read.
+    pub(crate) fn note_for_active(&self, commits: Commits, asker: Asker) {
+        if !commits.keys().all(|id| self.0.copies.contains_key(id)) {
+            return self.respond(asker, Response::Nothing);
+        }
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let tell = |(id, commit)| host.tell_party(Party::Coordinator, id, commit);
+            match join_all(commits.into_iter().map(tell))
+                .await
+                .contains(&false)
+            {
+                true => host.respond(asker, Response::Nothing),
+                false => host.respond(asker, Response::Echo),
+            }
+        });
+    }
+
+    async fn tell_coordinator_through(&self, node: NodeId, commits: &Commits) -> bool {
+        let asking = timeout(
+            THIRD_PARTY_TIMEOUT,
+            self.ask(node, Question::Note(commits.clone())),
+        );
+        self.nodes_save_commits() && matches!(asking.await, Ok(Response::Echo))
+    }
+
+    fn note_interval(&self) -> Duration {
+        let copies = self.0.copies.values().count() as u32;
+        let crowd = self.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
+        MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies) * crowd
     }
 
     async fn tell_node(&self, node: NodeId, commits: &Commits) -> bool {
@@ -138,18 +192,22 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
             continue;
         }
         let has_heard = match party {
-            Party::Node(node) if !host.nodes().contains(&node) => continue,
+            Party::Node(node) | Party::CoordinatorThrough(node)
+                if !host.nodes().contains(&node) =>
+            {
+                continue;
+            }
             Party::Node(node) => host.tell_node(node, &batch.commits).await,
             Party::Coordinator => host.tell_coordinator(&batch.commits).await,
+            Party::CoordinatorThrough(node) => {
+                host.tell_coordinator_through(node, &batch.commits).await
+            }
         };
         let had_failed = queue.has_failed.swap(!has_heard, Ordering::Relaxed);
         if has_heard {
             batch.has_heard.send_replace(());
             if party == Party::Coordinator && host.0.coordinator.is_etcd() {
-                let copies = host.0.copies.values().count() as u32;
-                let interval = MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies);
-                let crowd = host.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
-                sleep_until(began + interval * crowd).await;
+                sleep_until(began + host.note_interval()).await;
             }
             continue;
         }
@@ -163,6 +221,8 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
             (missed.chain(batch.commits)).for_each(|(database, it)| next.add(database, it));
         }
         drop(batch.has_heard);
-        sleep(TELL_AGAIN_AFTER).await;
+        // The next reply tries it afresh.
+        sleep_until(began + host.note_interval().min(TELL_AGAIN_AFTER)).await;
+        _ = timeout(TELL_AGAIN_AFTER, queue.is_wanted.notified()).await;
     }
 }
