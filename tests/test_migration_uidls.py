@@ -77,19 +77,32 @@ class Uidls(test_migration_reports.Moving):
             here.ok(command)
         self.assertEqual([it[:4] for it in uidls(self.node.entry["pop3"])], ["UID2", "UID4"])
 
-    def assert_is_withheld_without_asking_pop3(self, keyword):
-        dovecot = self.with_pop3(f'pop3_deleted_flag = "{keyword}"\n')
-        for flags in (f"({keyword})", "(Work)"):
+    def test_messages_with_equal_headers_are_told_apart_beyond_a_very_long_line(self):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\npop3_uidl_format = UID%u-%v\n")
+        for flags in ("Popped", "Work"):
+            text = f"Subject: same\r\n\r\n{'.' * 2**20}\r\n{flags}\r\n"
+            dovecot.imap(USER).ok(f"APPEND INBOX ({flags})", text.encode())
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
+        self.assertEqual(uidls(self.node.entry["pop3"]), uidls(dovecot.pop3))
+
+    def assert_is_withheld(self, asks_pop3):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
+        for flags in ("(Popped)", "(Work)"):
             dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
+        options = ("--uidls-from", f"pop3://{dovecot.pop3}") if asks_pop3 else ()
+        self.assertEqual(self.migrate(dovecot, *options), (0, "identical"))
+        [offered] = uidls(dovecot.pop3)
+        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+
+    def test_a_keywords_name_alone_withholds_nothing(self):
+        dovecot = self.with_pop3("")
+        dovecot.imap(USER).ok("APPEND INBOX ($POP3Deleted)", mail.message("offered"))
         self.assertEqual(self.migrate(dovecot), (0, "identical"))
         [offered] = uidls(dovecot.pop3)
         self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
 
-    def test_mail_with_the_usual_keyword_is_withheld_without_asking_pop3(self):
-        self.assert_is_withheld_without_asking_pop3("$POP3Deleted")
-
     def test_mail_stays_withheld_under_a_new_uidvalidity(self):
-        self.assert_is_withheld_without_asking_pop3("$POP3Deleted")
+        self.assert_is_withheld(asks_pop3=True)
         name, [before] = "used@example.test", uidls(self.node.entry["pop3"])
         self.cluster.command("user export", USER, self.folder / "out").check_returncode()
         for command in (
@@ -108,13 +121,15 @@ class Uidls(test_migration_reports.Moving):
             (maildir / "cur").mkdir(parents=True)
             (maildir / "cur/17.old:2,a").write_bytes(mail.message(keyword))
             (maildir / "dovecot-keywords").write_text(f"0 {keyword}\n")
-            (maildir / "dovecot-uidlist").write_text(f"3 V{validity} N2\n1 :17.old\n")
+            (maildir / "dovecot-uidlist").write_text(f"3 V{validity} N2\n1 P00000001{validity:08x} :17.old\n")
+            if count == 0:
+                (maildir / "candor-pop3-withheld").write_text(f"1 {validity}\n1 \n")
             self.assertEqual(self.migrate(maildir, "--replace", "--allow-deletions")[0], 0)
             self.assertEqual(len(uidls(self.node.entry["pop3"])), count)
 
     @unittest.expectedFailure
     def test_mail_with_any_keyword_is_withheld_without_asking_pop3(self):
-        self.assert_is_withheld_without_asking_pop3("Popped")
+        self.assert_is_withheld(asks_pop3=False)
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):

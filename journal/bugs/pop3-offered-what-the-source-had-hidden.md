@@ -13,7 +13,11 @@ An export keeps the marks in `candor-pop3-withheld`.
 **Cost.** A POP3 login reads the stored UIDLs at once if a message has a keyword. The marks need level 5.
 
 **The second fix.** If POP3 lists only some of the messages with one header, the pass reads those whole, with TOP, and compares them. Before, the first took the name, and both were offered.
-Without `--uidls-from`, mail with `$POP3Deleted` is withheld, which is the keyword that Dovecot's manual suggests.
+At first it paired none if one had a line of over 512 KiB, and the tester of these fixes found that the account then stayed incomplete. Long lines are now read in parts.
+
+**Tried and taken out.** Without `--uidls-from`, a pass withheld mail with `$POP3Deleted`, the keyword that Dovecot's manual suggests. That was a guess, and the same tester showed it to be wrong.
+A source without the setting offers such mail, and so does Candor's own export. The mark replaced a UIDL that POP3 had given, and outlived the keyword's removal between two passes.
+Mail that a client never gets is worse than mail that it gets twice.
 
 The tester of mail apps then found that the marks ended with INBOX's UIDVALIDITY, as at a rename or a restore. Now only the names do, and a transfer that gives the UIDs to other mail deletes the list.
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::imap::{Server, Stream, disconnected, in_time};
 use crate::{Error, Result};
 
-pub(crate) const MAX_LINE_BYTES: u64 = 1 << 20;
+const MAX_LINE_BYTES: u64 = 1 << 20;
 /// Ends an answer that goes on for ever.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -42,6 +42,14 @@ impl Lines {
 
     /// Without its end.
     pub async fn line(&mut self) -> Result<Vec<u8>> {
+        match self.part_of_line().await? {
+            (line, true) => Ok(line),
+            _ => Err(Error::protocol("it sent a line of over 1 MiB")),
+        }
+    }
+
+    /// Up to 1 MiB, and whether the line ends there.
+    pub async fn part_of_line(&mut self) -> Result<(Vec<u8>, bool)> {
         if self.asked.elapsed() > ANSWER_TIMEOUT {
             return Err(Error::protocol(
                 "its answer to one command took over an hour",
@@ -49,14 +57,13 @@ impl Lines {
         }
         let (mut line, mut limited) = (Vec::new(), (&mut self.stream).take(MAX_LINE_BYTES));
         in_time(limited.read_until(b'\n', &mut line)).await?;
-        match line.pop() {
-            Some(b'\n') => _ = line.pop_if(|it| *it == b'\r'),
-            _ if limited.limit() == 0 => {
-                return Err(Error::protocol("it sent a line of over 1 MiB"));
-            }
-            _ => return Err(disconnected()),
+        let is_last = line.pop_if(|it| *it == b'\n').is_some();
+        if is_last {
+            line.pop_if(|it| *it == b'\r');
+        } else if limited.limit() > 0 {
+            return Err(disconnected());
         }
-        Ok(line)
+        Ok((line, is_last))
     }
 
     pub async fn bytes(&mut self, count: u64) -> Result<Vec<u8>> {

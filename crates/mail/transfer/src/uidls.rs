@@ -10,7 +10,7 @@ use candor_protocol::MailService;
 use candor_protocol::pop3::uidls::{self, Kept, WITHHELD, WITHHELD_LEVEL};
 
 use crate::imap::{Credentials, Server, Stream};
-use crate::lines::{Lines, MAX_LINE_BYTES, refused};
+use crate::lines::{Lines, refused};
 use crate::pump::take_batch;
 use crate::source::{MAX_LISTED_MESSAGES, find};
 use crate::{Account, Error, Omission, Omitted, Result, Summary};
@@ -18,8 +18,6 @@ use crate::{Account, Error, Omission, Omitted, Result, Summary};
 /// Few enough to fit in the socket's buffer while the server is still sending.
 const COMMANDS_AT_ONCE: usize = 64;
 
-/// The `pop3_deleted_flag` that Dovecot's manual suggests.
-const USUAL_DELETED_KEYWORD: &str = "$POP3Deleted";
 /// For TOP, which unlike RETR marks nothing as seen.
 const ALL_LINES: u32 = i32::MAX as u32;
 
@@ -123,6 +121,19 @@ impl Pop3Source {
         })
     }
 
+    /// A message's lines may be of any length.
+    async fn digest_of_data(&mut self) -> Result<blake3::Hash> {
+        let (mut hasher, mut begins_line) = (blake3::Hasher::new(), true);
+        loop {
+            let (part, ends_line) = self.lines.part_of_line().await?;
+            match (begins_line, &part[..]) {
+                (true, b".") => return Ok(hasher.finalize()),
+                (true, [b'.', text @ ..]) | (_, text) => add_line(&mut hasher, text),
+            }
+            begins_line = ends_line;
+        }
+    }
+
     /// By message number.
     pub async fn names(&mut self) -> Result<BTreeMap<u32, String>> {
         self.run("UIDL", "UIDL").await?;
@@ -157,11 +168,7 @@ impl Pop3Source {
             self.lines.send(&commands.join("\r\n")).await?;
             for _ in numbers {
                 self.expect_ok("TOP").await?;
-                let mut hasher = blake3::Hasher::new();
-                while let Some(line) = self.data_line().await? {
-                    add_line(&mut hasher, &line);
-                }
-                digests.push(hasher.finalize());
+                digests.push(self.digest_of_data().await?);
             }
         }
         Ok(digests)
@@ -171,13 +178,13 @@ impl Pop3Source {
 /// A message of INBOX whose header POP3 lists.
 struct Candidate {
     uid: Uid,
-    /// Of all its text. `None` if it has a line that is too long to be read from POP3.
-    digest: Option<blake3::Hash>,
+    /// Of all its text.
+    digest: blake3::Hash,
     /// How many of its keywords could be a `pop3_deleted_flag`.
     suspect_keywords: usize,
 }
 
-/// Pairs the messages with one header with their numbers in POP3. If that cannot be done, none is paired.
+/// Pairs the messages with one header with their numbers in POP3.
 async fn pair(
     source: &mut Pop3Source,
     numbers: Vec<u32>,
@@ -186,15 +193,12 @@ async fn pair(
     if candidates.len() <= numbers.len() {
         return Ok((numbers.into_iter().zip(candidates.iter().map(|it| it.uid))).collect());
     }
-    let digests = match candidates.iter().all(|it| it.digest.is_some()) {
-        true => source.digests(&numbers, ALL_LINES).await?,
-        false => Vec::new(),
-    };
+    let digests = source.digests(&numbers, ALL_LINES).await?;
     // Of two that are equal to the last byte, a client cannot tell which it is offered.
     candidates.sort_by_key(|it| it.suspect_keywords);
     let mut pairs = Vec::new();
     for (number, digest) in numbers.into_iter().zip(digests) {
-        let place = candidates.iter().position(|it| it.digest == Some(digest));
+        let place = candidates.iter().position(|it| it.digest == digest);
         pairs.extend(place.map(|it| (number, candidates.remove(it).uid)));
     }
     Ok(pairs)
@@ -270,11 +274,10 @@ impl<S: MailService> Account<S> {
                 let lines = || mail.content.split(|&it| it == b'\n');
                 let header = digest(lines().take_while(|it| !matches!(*it, b"" | b"\r")));
                 if let Some((_, candidates)) = by_header.get_mut(&header) {
-                    let is_readable = lines().all(|it| (it.len() as u64) < MAX_LINE_BYTES / 2);
                     let keywords = mail.summary.flags.keywords.iter();
                     candidates.push(Candidate {
                         uid: mail.summary.uid,
-                        digest: is_readable.then(|| digest(lines())),
+                        digest: digest(lines()),
                         suspect_keywords: keywords.filter(|it| !harmless.contains(it)).count(),
                     });
                 }
@@ -318,38 +321,6 @@ impl<S: MailService> Account<S> {
             (withheld, withheld_from_pop3(withheld)),
         ];
         Ok((omissions.into_iter().filter(|it| it.0 > 0).map(|it| it.1)).collect())
-    }
-
-    /// After a pass that cannot ask the source's POP3. Only a keyword's name then tells what that hides.
-    pub async fn withhold_by_usual_keyword(&self) -> Result<Option<Omission>> {
-        let inbox = self.origins(&[INBOX.into()]).await?.pop();
-        let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?;
-        if inbox.transfer.is_none_or(|it| it.is_cut_over) {
-            return Ok(None);
-        }
-        let mut marked = self.inventory(inbox.folder.id).await?;
-        marked.retain(|it| {
-            (it.flags.keywords.iter()).any(|it| it.eq_ignore_ascii_case(USUAL_DELETED_KEYWORD))
-        });
-        if marked.is_empty() {
-            return Ok(None);
-        }
-        if !matches!(
-            self.query(Query::Level).await?,
-            Answer::Level(WITHHELD_LEVEL..)
-        ) {
-            return Ok(Some(Omitted::Identity.of(format!(
-                "that POP3 hides mail with {USUAL_DELETED_KEYWORD}. Run this again after `candor upgrade finish`"
-            ))));
-        }
-        let validity = inbox.folder.uid_validity;
-        let before = self.kept_uidls(validity).await?;
-        let mut kept = before.clone();
-        kept.extend(marked.iter().map(|it| (it.uid, WITHHELD.into())));
-        if kept != before {
-            self.store_uidls(validity, &kept).await?;
-        }
-        Ok(Some(withheld_from_pop3(marked.len())))
     }
 
     pub(crate) async fn store_uidls(&self, validity: UidValidity, kept: &Kept) -> Result<()> {

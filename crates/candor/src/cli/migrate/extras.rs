@@ -104,13 +104,7 @@ impl Extras {
         is_dry_run: bool,
     ) -> Result<Vec<Omission>> {
         let Some(server) = &self.pop3 else {
-            return match is_dry_run {
-                true => Ok(Vec::new()),
-                false => account
-                    .withhold_by_usual_keyword()
-                    .await
-                    .map(Vec::from_iter),
-            };
+            return Ok(Vec::new());
         };
         let keep = async {
             let mut source = Pop3Source::connect(server, credentials).await?;
