@@ -122,6 +122,18 @@ class Restores(ArchiveCase):
             self.assertIn(FORWARDED, session.bodies().values())
         restored.command("verify").check_returncode()
 
+    def test_a_restored_cluster_does_not_send_what_a_deleted_account_has_sent(self):
+        def is_sent_and_deleted():
+            if len(self.relay.taken) < 3 or self.queued_in(self.cluster):
+                return False
+            self.cluster.living().admin("DELETE", f"/v1/users/{USER}")
+            self.cluster.living().admin("POST", "/v1/users", {"address": USER, "password": PASSWORD})
+            return True
+
+        restored = self.restore_to_before("250", is_sent_and_deleted)
+        restored.command("database confirm-accounts", "--all").check_returncode()
+        self.assertEqual(self.queued_in(restored), 0)
+
     def test_a_restored_cluster_sends_and_marks_what_the_first_is_not_known_to_have_sent(self):
         def count():
             with contextlib.closing(self.cluster.living().imap(USER)) as session:

@@ -18,6 +18,9 @@ A redirect that was queued at that time went out a second time.
 A redirect leaves the restored outbox if a later state of the history has the note that the relay took it. That it has left the outbox there is not enough:
 it may have been returned to INBOX, which the restore undoes. The amended pages keep their versions, which is safe since the new cluster's maps have no fingerprints yet.
 
+The tester of this fix found that the notes go with a deleted account, so its redirects went out again. For such an account the restore now bisects the history towards its last moment,
+and reads the notes on the way. That opens up to 29 more states of the database for each.
+
 **Cost.** With `--at`, one read of each account's header, and of the later log if any redirect is queued. In a busy fleet most times need the option.
 
 **Tests.** `test_amid_long_changes.WholeCluster` and `test_outbox_exits.Restores`.

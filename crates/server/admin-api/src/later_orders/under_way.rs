@@ -3,12 +3,14 @@
 //! A long change had not been confirmed by then, so the restore is refused. A queued redirect
 //! that the relay has taken since leaves its outbox.
 
+use std::collections::BTreeMap;
+
 use candor_archive::{ArchiveError, UnixMs};
 use candor_disk::FileKind;
 use candor_host::NewCopies;
 use candor_mail::{DueRedirect, Offline};
 
-use super::{Latest, RestoredPages, addresses, unless_damaged};
+use super::{AccountState, Latest, RestoredPages, addresses, unless_damaged};
 
 /// A redirect is tried for five days, and the note that it was sent stays for seven.
 const SENT_AND_STILL_NOTED_MS: u64 = 6 * 24 * 3600 * 1000;
@@ -91,8 +93,8 @@ async fn sent_since(
     mut unknown: Vec<DueRedirect>,
 ) -> Result<Vec<DueRedirect>, ArchiveError> {
     let mut sent = Vec::new();
-    let soon_after = UnixMs(copies.at.0.saturating_add(SENT_AND_STILL_NOTED_MS));
-    let soon_after = Some(soon_after).filter(|&it| it < UnixMs::now());
+    let last_noted = UnixMs(copies.at.0.saturating_add(SENT_AND_STILL_NOTED_MS));
+    let soon_after = Some(last_noted).filter(|&it| it < UnixMs::now());
     let history = copies.history.anchored();
     for at in soon_after.into_iter().chain([UnixMs::LATEST]) {
         if unknown.is_empty() {
@@ -102,16 +104,55 @@ async fn sent_since(
         let Some(mut later) = later.if_readable().await? else {
             continue;
         };
-        for redirect in std::mem::take(&mut unknown) {
-            let was_sent = async {
-                let home = later.home_of(&redirect.account).await?;
-                let job = |it: &mut Offline| it.was_sent(&redirect, copies.at.0 / 1000);
-                later.read(home, job).await
-            };
-            match unless_damaged(was_sent.await)? {
-                Some(true) => sent.push(redirect),
-                _ => unknown.push(redirect),
+        sent.extend(take_sent(&mut later, copies.at, &mut unknown).await?);
+    }
+    let mut by_account = BTreeMap::<_, Vec<_>>::new();
+    for it in unknown {
+        by_account.entry(it.account.clone()).or_default().push(it);
+    }
+    let as_of = |at| Latest::as_of(&history, copies.config.database, at);
+    let (mut restored, mut latest) = (as_of(copies.at), as_of(UnixMs::LATEST));
+    for (account, mut unknown) in by_account {
+        let Some(then) = unless_damaged(restored.state_of(&account).await)?.flatten() else {
+            continue;
+        };
+        let id = |it: &AccountState| it.profile.incarnation.account_id();
+        let is_same = |it: Option<AccountState>| it.is_some_and(|it| id(&it) == id(&then));
+        if unless_damaged(latest.state_of(&account).await)?.is_none_or(is_same) {
+            continue;
+        }
+        // The account's notes were deleted with it, so this bisects towards its last moment.
+        let (mut alive, mut gone) = (copies.at.0, last_noted.0.min(UnixMs::now().0));
+        while !unknown.is_empty() && alive + 1 < gone {
+            let middle = alive.midpoint(gone);
+            let mut later = as_of(UnixMs(middle));
+            if unless_damaged(later.state_of(&account).await)?.is_some_and(is_same) {
+                sent.extend(take_sent(&mut later, copies.at, &mut unknown).await?);
+                alive = middle;
+            } else {
+                gone = middle;
             }
+        }
+    }
+    Ok(sent)
+}
+
+/// Takes those out of `unknown` that `later` has noted as sent.
+async fn take_sent(
+    later: &mut Latest<'_>,
+    restored_at: UnixMs,
+    unknown: &mut Vec<DueRedirect>,
+) -> Result<Vec<DueRedirect>, ArchiveError> {
+    let mut sent = Vec::new();
+    for redirect in std::mem::take(unknown) {
+        let was_sent = async {
+            let home = later.home_of(&redirect.account).await?;
+            let job = |it: &mut Offline| it.was_sent(&redirect, restored_at.0 / 1000);
+            later.read(home, job).await
+        };
+        match unless_damaged(was_sent.await)? {
+            Some(true) => sent.push(redirect),
+            _ => unknown.push(redirect),
         }
     }
     Ok(sent)
