@@ -2,10 +2,12 @@
 
 import contextlib
 import time
+import unittest
 
 from harness import mail
 from harness.disk import BLOCK_BYTES
 from harness.sieve import ManageSieve
+from harness.system import wait_until
 from test_put_back import ANN, BOB, SetAsideCase
 
 
@@ -66,7 +68,8 @@ class PutBack(SetAsideCase):
         lost = mail.message("lost")
         self.lose_and_force(lambda: self.cluster.living().imap(ANN).ok("APPEND Old", lost))
         self.do("DELETE Old")
-        self.succeed("database put-back", 0)
+        done = self.cluster.command("database put-back", 0)
+        self.assertEqual((done.returncode, "1 left out as undecided" in done.stdout), (1, True), done.stdout)
         self.assertEqual(self.mail_in("Old"), [lost])
 
     def test_a_lost_copy_returns_and_so_does_mail_that_had_been_saved_from_junk(self) -> None:
@@ -128,6 +131,48 @@ class PutBack(SetAsideCase):
 
     def test_mail_that_had_been_saved_from_junk_returns_though_its_new_folder_was_deleted(self) -> None:
         self.assert_mail_from_junk_returns_after("DELETE Kept", "SELECT Junk", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+
+    def assert_returns_as_undecided(self, message: bytes, folder: str) -> None:
+        done = self.cluster.command("database put-back", 0, "--accept-differences")
+        self.assertEqual((done.returncode, "1 left out as undecided" in done.stdout), (1, True), done.stdout)
+        self.succeed("database put-back", 0, "--accept-differences", "--with-undecided")
+        self.assertEqual(self.mail_in(folder), [message])
+
+    def test_mail_that_was_saved_by_renaming_junk_is_undecided_once_junk_is_deleted(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        saved = self.deliver(ANN, "saved", 3000)
+        self.do("CREATE Junk", "SELECT INBOX", "MOVE 1 Junk")
+        self.lose_and_force(lambda: self.do("RENAME Junk Evidence"))
+        self.do("DELETE Junk")
+        self.assert_returns_as_undecided(saved, "Evidence")
+
+    def assert_expired_mail_is_undecided_after_a_second_exemption(self, folder: str) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        saved = self.deliver(ANN, "saved", 3000)
+        self.do(rf"CREATE {folder} (USE (\Junk))", "SELECT INBOX", f"MOVE 1 {folder}")
+        exemption = ("user special-use", ANN, folder, "none")
+        self.lose_and_force(lambda: self.succeed(*exemption))
+        self.succeed("database confirm-accounts", 0)
+        self.succeed("expiry set", "--junk", "2s", "--trash", "never", "--allow-short")
+        wait_until(lambda: not self.mail_in(folder), "the message to expire", 60, pause=0.5)
+        self.succeed(*exemption)
+        self.assert_returns_as_undecided(saved, folder)
+
+    def test_mail_that_expired_from_junk_is_undecided_after_a_second_exemption(self) -> None:
+        self.assert_expired_mail_is_undecided_after_a_second_exemption("Junk")
+
+    @unittest.expectedFailure
+    def test_mail_that_expired_under_any_name_is_undecided_after_a_second_exemption(self) -> None:
+        self.assert_expired_mail_is_undecided_after_a_second_exemption("Doubtful")
+
+    @unittest.expectedFailure
+    def test_a_second_run_does_not_return_what_was_put_back_and_then_deleted(self) -> None:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.lose_and_force(lambda: self.deliver(ANN, "unwanted"))
+        self.succeed("database put-back", 0)
+        self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.cluster.command("database put-back", 0)
+        self.assertEqual(self.mail_in("INBOX"), [])
 
     def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()

@@ -2,7 +2,7 @@
 //!
 //! | the message | verdict |
 //! |---|---|
-//! | is in a place that both sides had | deleted, but undecided if that folder expires only in the database |
+//! | is in a place that both sides had | deleted, but undecided if that folder may have been Trash or Junk in the database, and is not in the copy |
 //! | has no record to tell when it was stored | undecided |
 //! | was stored after the parting | lost |
 //! | cannot have been in a place that the database has emptied, other than Trash or Junk | lost: it was copied, or saved from there |
@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, FolderId, IdsGiven, Query, Uid};
+use candor_mail::{Answer, FolderId, IdsGiven, Query, Uid, Uses, can_expire};
 
 use super::undone::Sides;
 use crate::ApiError;
@@ -49,13 +49,13 @@ pub(super) async fn judge(
             origins = Origins::find(then, sides, common).await;
         }
     }
-    let (expired_then, expires_now) = (expiring(old), expiring(sides.present));
+    let (expired_then, maybe_expired) = (expiring(old), may_have_expired(sides));
     let present_ids = folder_ids(sides.present);
     let verdict = |message: &&Message| {
         let folder = message.folder.0;
         let is_wanted = !expired_then.contains_key(&folder);
         if is_shared(message) {
-            return match is_wanted && expires_now.contains_key(&folder) {
+            return match is_wanted && maybe_expired.contains(&folder) {
                 true => Verdict::Undecided,
                 false => Verdict::Deleted,
             };
@@ -133,8 +133,10 @@ impl Origins {
         };
         let (expired_then, expires_now) = (expiring(sides.old), expiring(sides.present));
         let (old_ids, present_ids) = (folder_ids(sides.old), folder_ids(sides.present));
+        let maybe_expired = may_have_expired(sides);
         for id in ids {
             if may_both_have_emptied_a_place(then, sides, id).await {
+                origins.trash_or_junk |= maybe_expired.contains(&id);
                 for (folders, expiring) in [(&old_ids, &expired_then), (&present_ids, &expires_now)]
                 {
                     origins.trash_or_junk |= expiring.contains_key(&id);
@@ -167,6 +169,17 @@ async fn may_both_have_emptied_a_place(then: &mut Reader<'_>, sides: &Sides<'_>,
         // The record is too short or damaged, or a migration had closed the folder.
         _ => true,
     }
+}
+
+/// The folders that may have been Trash or Junk in the database since the parting. Nothing records a
+/// folder's earlier names and uses, so one that the database has deleted may have been either.
+fn may_have_expired(sides: &Sides<'_>) -> BTreeSet<u32> {
+    let mut ids = &folder_ids(sides.old) - &folder_ids(sides.present);
+    ids.extend(expiring(sides.present).into_keys());
+    let all = sides.old.folders.iter().chain(&sides.present.folders);
+    let named_so = all.filter(|it| can_expire(Uses::usual_for(&it.name)));
+    ids.extend(named_so.map(|it| it.id.0));
+    ids
 }
 
 fn folder_ids(side: &Inventory) -> BTreeSet<u32> {
