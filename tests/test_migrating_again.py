@@ -1,6 +1,7 @@
 """An account that is added again and migrated from another source shows no old UID for other mail."""
 
 import os
+import unittest
 
 from harness.accounts import AccountSteps, maildir
 from harness.case import ClusterCase
@@ -91,6 +92,22 @@ class TwoSources(AccountSteps, ClusterCase):
         self.add_account(ANN)
         self.order("migrate", ANN, "--from", other, "--never-served")
         self.assertEqual(self.validity(ANN), VALIDITY)
+
+    @unittest.expectedFailure
+    def test_a_folder_that_was_renamed_and_deleted_leaves_its_value_to_no_other_source(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        shown = []
+        for folder, size in (("Draft plans", 10), ("Plans", 20)):
+            source = self.source(str(size), {1: size}, 2, f".{folder}")
+            (self.folder / f"{size}/dovecot-uidlist").write_text(f"3 V{VALIDITY - 1} N1\n")
+            self.order("migrate", ANN, "--from", source)
+            session = self.cluster.living().imap(ANN)
+            if folder != "Plans":
+                session.ok(f'RENAME "{folder}" Plans')
+            shown.append(session.status("Plans", "UIDVALIDITY")["UIDVALIDITY"])
+            session.ok("DELETE Plans")
+            session.close()
+        self.assertNotEqual(shown[0], shown[1])
 
     def test_a_deleted_folder_that_shared_its_value_is_filled_under_it_only_by_the_same_source(self) -> None:
         self.start(databases=1, users=1).wait_healthy()
