@@ -3,6 +3,8 @@
 //! A copy may give up a record only if, for each page that it changes, the copy has read that page
 //! right or saved its image, and each other copy has had the record or the page. The second part
 //! is waived for the log that a copy lets go while it is out of room (`room.rs`).
+//!
+//! Torn bytes that the log after a checkpoint makes right are as good as that checkpoint's image.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -37,6 +39,7 @@ pub(super) struct Log {
     released: Position,
     /// The copy no longer counts on the log before this, and may zero it.
     start: Position,
+    checkpoint: Position,
     ring_bytes: u64,
     /// Segments whose removal the copy has just asked for.
     doomed: Vec<SegmentName>,
@@ -59,6 +62,10 @@ struct Holdings {
     /// The pages that it has found torn, and the newest version that it has since written of each.
     /// A start makes that from the torn bytes and its log, and so never reads the page whole.
     torn: FxHashMap<PageId, Position>,
+    /// Those of them that it has neither written nor taken for damaged since it read them.
+    being_redone: FxHashSet<PageId>,
+    /// For those that it then wrote, the checkpoint before which that needed no log.
+    redone_from: FxHashMap<PageId, Position>,
     /// The pages of the records that it has let go for room.
     had_no_room_for: FxHashSet<PageId>,
     /// Forcing made it a copy in this epoch. Earlier log was given up without regard to it.
@@ -186,6 +193,8 @@ impl Sources {
         let (ours, end) = (&mut self.0[node], store.end());
         ours.note_decisions(store, copies, is_out_of_room);
         (ours.log.start, ours.log.ring_bytes) = (store.log_start(), store.config().log_bytes);
+        ours.log.checkpoint = store.checkpoint().position;
+        (ours.being_redone).retain(|page| !store.unconfirmed().contains(page.0));
         if store.is_seeding() {
             // A scenario shows what a seed must keep.
             ours.log.ring.clear();
@@ -251,14 +260,15 @@ impl Sources {
                 for (at, image) in (*offset..).step_by(PAGE_BYTES).zip(pieces) {
                     let found = whole_page(image).filter(|(page, _)| page.offset() == at);
                     if let Some(found) = found {
+                        ours.being_redone.remove(&found.0);
                         raise(&mut ours.seen_right, found);
                         raise(&mut ours.seen_by_this_copy, found);
                     } else if whole_page(image).is_none()
                         && claimed_version(image) > Some(Lsn::NEVER)
                     {
-                        ours.torn
-                            .entry(PageId((at / PAGE_BYTES as u64) as u32))
-                            .or_default();
+                        let page = PageId((at / PAGE_BYTES as u64) as u32);
+                        ours.torn.entry(page).or_default();
+                        ours.being_redone.insert(page);
                     }
                 }
             }
@@ -272,6 +282,11 @@ impl Sources {
                         && ours.ever_logged.contains(&written)
                     {
                         *newest = written.position.max(*newest);
+                        if ours.being_redone.remove(&PageId(number))
+                            && written.position >= ours.log.checkpoint
+                        {
+                            ours.redone_from.insert(PageId(number), ours.log.checkpoint);
+                        }
                     }
                 }
             }
@@ -322,8 +337,9 @@ impl Sources {
         let (ours, record) = (&self.0[node], entry.lsn);
         for page in &entry.pages {
             let covers = |versions: &FxHashMap<_, _>| versions.get(page) >= Some(&record.position);
+            let is_in_torn_bytes = ours.redone_from.get(page) > Some(&record.position);
             assert!(
-                covers(&ours.seen_right) || covers(&ours.saved),
+                covers(&ours.seen_right) || covers(&ours.saved) || is_in_torn_bytes,
                 "last source given up: node {node} dropped record {record}, and never saw page {page} right"
             );
             let has_had = |it: &Holdings| {
