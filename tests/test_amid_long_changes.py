@@ -2,15 +2,10 @@
 
 import contextlib
 import datetime
-import json
-import re
 import time
 
 from harness import mail
-from harness.metered_bucket import MeteredBucket
-from harness.restoring_fleet import RestoringFleet
 from harness.syncing.shuffler import multiappend
-from harness.system import in_parallel, wait_until
 from test_archive_owner import USER, OwnerCase
 from test_put_back import SetAsideCase
 
@@ -63,8 +58,6 @@ class WholeCluster(OwnerCase):
         with contextlib.closing(self.cluster.living().imap(USER)) as session:
             fill(session)
             session.ok(r"STORE 1:* +FLAGS.SILENT (\Deleted)")
-            # A change records only the second in which it began.
-            time.sleep(2.5)
             for node in self.cluster.nodes:
                 node.fault("slow", delay_ms=300)
             began = time.time()
@@ -79,31 +72,11 @@ class WholeCluster(OwnerCase):
         with contextlib.closing(cluster.living().imap(USER)) as session:
             return session.status("Big")["MESSAGES"]
 
-    def test_a_restore_finishes_a_long_change_only_if_told_to(self):
+    def test_a_restore_names_the_account_whose_long_change_it_finishes(self):
         during = self.time_within_an_expunge()
-        refused = self.try_restore("refused", "--archive-key", self.key, "--at", during)
-        self.assertEqual(refused.returncode, 1, refused)
-        [before] = re.findall(rf"{USER} .* time, such as (\S+),", refused.stderr)
-        self.assertEqual(self.count_in(self.restore("before", "--at", before)), MANY)
-        self.assertEqual(self.count_in(self.restore("after", "--at", during, "--finish-long-changes")), 0)
-
-    def test_so_does_a_fleet(self):
-        during = self.time_within_an_expunge()
-        bucket = MeteredBucket(self.archive.path)
-        self.addCleanup(bucket.shutdown)
-        fleet = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key, "--at", during)
-        self.addCleanup(fleet.destroy)
-        fleet.etcd.start()
-        in_parallel(lambda node: node.start(), fleet.nodes)
-        wait_until(lambda: "middle of a long change" in str(fleet.databases()), fleet.summary)
-        for node in fleet.nodes:
-            node.kill()
-            plan = node.data / "restore.json"
-            plan.write_text(json.dumps(json.loads(plan.read_text()) | {"finish_long_changes": True}))
-        in_parallel(lambda node: node.start(), fleet.nodes)
-        fleet.wait_healthy()
-        fleet.living().admin("POST", "/v1/databases/0/confirm-accounts")
-        self.assertEqual(self.count_in(fleet), 0)
+        said = self.try_restore("named", "--archive-key", self.key, "--at", during).stdout
+        self.assertIn(f"{USER} gets all of a long change", said)
+        self.assertEqual(self.count_in(self.restore("after", "--at", during)), 0)
 
 
 class FromACopy(SetAsideCase):

@@ -74,6 +74,22 @@ class OtherHistories(LockoutCase):
         self.assertEqual(results, {ANN: "OK", BOB: "OK", moved: "UNAVAILABLE"})
         self.assertIn(moved, self.confirm())
 
+    def test_an_account_waits_if_both_histories_have_changed_its_lockouts(self) -> None:
+        self.order("user suspend", BOB)
+        before = self.archived_moment()
+        self.order("user resume", BOB)
+        self.change_password(ANN)
+        later = self.archived_moment()
+        self.replace_cluster("one", "--at", before)
+        self.confirm()
+        self.change_password(ANN, "a third one")
+        for verb, name in (("resume", ANN), ("resume", BOB), ("suspend", BOB)):
+            self.order(f"user {verb}", name)
+        self.replace_cluster("two", "--at", later)
+        self.assertEqual([self.login_result(ANN, NEW_PASSWORD), self.login_result(BOB)], ["UNAVAILABLE"] * 2)
+        said = self.confirm()
+        self.assertTrue(ANN in said and BOB in said, said)
+
     def test_an_order_that_was_made_up_for_and_lifted_does_not_return(self) -> None:
         before, first = self.archived_moment(), self.histories()
         self.order("user suspend", ANN)

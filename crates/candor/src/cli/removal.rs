@@ -70,7 +70,7 @@ async fn another_than(node: NodeId, client: Client) -> anyhow::Result<Client> {
     Ok(client)
 }
 
-/// Does nothing unless the cluster takes it.
+/// Changes nothing unless the cluster takes it.
 async fn take_up_token(target: &Target, client: Client, token: String) -> anyhow::Result<()> {
     let client = client.with_token(token.clone());
     if client
@@ -78,6 +78,9 @@ async fn take_up_token(target: &Target, client: Client, token: String) -> anyhow
         .await
         .is_err()
     {
+        say(
+            "The cluster does not take that token now. If an earlier run printed one, keep that too.",
+        );
         return Ok(());
     }
     say("The shared admin_token has ended. Give commands the new one by --token or CANDOR_TOKEN.");

@@ -59,11 +59,6 @@ pub struct Options {
     // journal/bugs/one-bad-byte-forbade-any-restore.md.
     #[arg(long)]
     accept_data_loss: bool,
-    /// Accept all of a long change, such as a large EXPUNGE, that had only begun at that time
-    // Makes every time restorable. Off, since that change may be what the restore is meant to undo.
-    // Give it if it is not. Nothing was measured: journal/bugs/restore-went-on-with-later-work.md.
-    #[arg(long, requires = "at")]
-    finish_long_changes: bool,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
@@ -182,7 +177,6 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             disks: &disks,
             config,
             has_lost_pages: !restored.lost_pages.is_empty(),
-            finishes_long_changes: options.finish_long_changes,
         });
         match settling.await {
             Ok(lines) => lines.iter().for_each(|it| say(format_args!("  {it}"))),

@@ -26,10 +26,6 @@ pub struct PlanOptions {
     // As for `candor restore`, whose option says why it is off.
     #[arg(long, requires = "restore_from")]
     accept_data_loss: bool,
-    /// Accept all of a long change, such as a large EXPUNGE, that had only begun at that time
-    // As for `candor restore`, whose option says why it is off.
-    #[arg(long, requires = "at")]
-    finish_long_changes: bool,
 }
 
 impl PlanOptions {
@@ -62,7 +58,6 @@ impl PlanOptions {
             bounds: history.bounds(),
             accept_data_loss: self.accept_data_loss,
             validities: growth.members.validities,
-            finish_long_changes: self.finish_long_changes,
             added_databases: growth.members.added_databases,
             has_had_holds: growth.members.has_had_holds,
             left_empty: growth.empty,

@@ -174,15 +174,6 @@ pub enum ArchiveError {
     LogUnreadable(DatabaseId, Position),
     #[error("this copy is closed, or another does the archiving")]
     NotUploading,
-    #[error(
-        "{account} was then in the middle of a long change, such as a large EXPUNGE, which a restore \
-         cannot undo. Choose another time{}, or accept all of that change with --finish-long-changes",
-        before.map_or(String::new(), |it| format!(", such as {it}"))
-    )]
-    AmidLongChange {
-        account: String,
-        before: Option<UnixMs>,
-    },
     #[error("the archive has no remnant of that name: see `candor archive remnants`")]
     NoSuchRemnant,
     #[error("a running cluster writes to that history. Stop it first")]

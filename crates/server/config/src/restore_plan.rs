@@ -28,8 +28,6 @@ pub struct RestorePlan {
     pub accept_data_loss: bool,
     #[serde(default, skip_serializing_if = "ValidityMarks::is_empty")]
     pub validities: ValidityMarks,
-    #[serde(default)]
-    pub finish_long_changes: bool,
     /// Those that the archived cluster had grown by.
     pub added_databases: Vec<AddedDatabase>,
     /// Those of them that did not exist yet at that time.

@@ -270,7 +270,6 @@ fn restore_source(
         at: plan.at_unix_ms.unwrap_or(candor_archive::UnixMs::LATEST),
         bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
-        finishes_long_changes: plan.finish_long_changes,
         settle_work_under_way: |it| {
             Box::pin(candor_admin_api::later_orders::settle_work_under_way(it))
         },

@@ -130,6 +130,11 @@ fn renumber_unless(
         Past::read(pages, tree)?,
     );
     let shown = |original| listing.validity(original, timeline).0;
+    // First, or the ids that are skipped here would pass for those of the timeline before.
+    if level::allows(pages, crate::UID_HISTORY_LEVEL)? {
+        let arrival = &mailbox.arrival;
+        (mailbox.header).enter(arrival.timeline(timeline), arrival.skips(now.skips));
+    }
     let last = &mut mailbox.header.last_folder;
     last.0 = (last.0).saturating_add(above.0.saturating_sub(shown(UidValidity(last.0))));
     // The skip comes second, or a renumbering that every disk forgot would be repeated.

@@ -1,6 +1,6 @@
 //! The work that was under way at a restore's time, and that the new cluster would go on with.
 //!
-//! A long change had not been confirmed by then, so the restore is refused. A queued redirect
+//! A long change cannot be undone, so its account is named. A queued redirect
 //! that the relay has taken since leaves its outbox.
 
 use std::collections::BTreeMap;
@@ -20,12 +20,12 @@ pub async fn settle_work_under_way(copies: NewCopies<'_>) -> Result<Vec<String>,
     if copies.at == UnixMs::LATEST {
         return Ok(Vec::new());
     }
-    let mut report = check_long_changes(&copies)?;
+    let mut report = name_long_changes(&copies);
     report.extend(unqueue_sent_redirects(&copies).await?);
     Ok(report)
 }
 
-fn check_long_changes(copies: &NewCopies) -> Result<Vec<String>, ArchiveError> {
+fn name_long_changes(copies: &NewCopies) -> Vec<String> {
     let mut pages = RestoredPages::new(copies.disks[0], copies.config);
     let (mut report, mut accounts) = (Vec::new(), Vec::new());
     // Only a loss that the operator has accepted makes a page unreadable.
@@ -34,22 +34,15 @@ fn check_long_changes(copies: &NewCopies) -> Result<Vec<String>, ArchiveError> {
     {
         accounts = next;
         for account in &accounts {
-            let Some(change) = pages.read(|it| it.long_change(account)).flatten() else {
+            if pages.read(|it| it.long_change(account)).flatten().is_none() {
                 continue;
-            };
-            if !copies.finishes_long_changes {
-                let before = change.began_unix_seconds.checked_sub(1);
-                return Err(ArchiveError::AmidLongChange {
-                    account: account.to_string(),
-                    before: before.map(|it| UnixMs(it.saturating_mul(1000))),
-                });
             }
             report.push(format!(
                 "{account} gets all of a long change that had only begun by then"
             ));
         }
     }
-    Ok(report)
+    report
 }
 
 async fn unqueue_sent_redirects(copies: &NewCopies<'_>) -> Result<Option<String>, ArchiveError> {

@@ -51,7 +51,6 @@ pub struct NewCopies<'a> {
     pub disks: &'a [&'a dyn Disk],
     pub config: Config,
     pub has_lost_pages: bool,
-    pub finishes_long_changes: bool,
 }
 
 /// It may refuse or amend the copies, and returns lines for the operator.
@@ -64,7 +63,6 @@ pub struct RestoreSource {
     pub at: UnixMs,
     pub bounds: RestoreBounds,
     pub accepts_loss: bool,
-    pub finishes_long_changes: bool,
     pub settle_work_under_way: Settle,
     /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
     pub has_every_order: bool,
@@ -271,7 +269,6 @@ impl Restoring {
                     disks: &disks,
                     config,
                     has_lost_pages: !restored.lost_pages.is_empty(),
-                    finishes_long_changes: source.finishes_long_changes,
                 }))?;
             let ends_early = source.at != UnixMs::LATEST
                 || restored.cut_short_by.is_some()

@@ -1,0 +1,13 @@
+# A restore took two histories' changes of one lockout for none
+
+**Found by** the tester of the fixes to lockouts and ids.
+
+**What broke.** One history had lifted a hold and a suspension, and the other had ordered them anew. After a restore into the first, held mail could be destroyed, and the user logged in. A password that both had replaced opened again, though the second had replaced that very one.
+
+**Cause.** The comparison sees only the states at the parting and at the ends. It guessed at what lay between.
+
+**Fix.** Such an account counts as uncertain. It keeps its deleted mail and its logins wait until `confirm-accounts`, which names it.
+
+**Cost.** More accounts wait after a restore beside other histories. The operator must repeat their orders before confirming.
+
+**Tests.** `test_an_account_waits_if_both_histories_have_changed_its_lockouts`.
