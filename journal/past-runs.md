@@ -79,3 +79,6 @@ These have not been run since. `git show 3e239de9:docs/reference/performance.md`
 In one of three runs of `candor-bench fleet` at c6be4ef8, the storm's window had a p99 of 24 s to save. The sick server had lost its actives while the storm was being prepared.
 The machine's cores waited 1,040 s for their host during that run, against 30 s in the run that met every limit. Nothing says when they waited, and the nodes' logs were not kept.
 So neither a starved machine nor a fault of Candor's is ruled out. Run it with `--logs` next time.
+
+One such run of 0f838550, at a load of about 70 on 32 cores, had waits of up to 17 s and 77,043 retries. The other databases waited as long as the affected ones, and the longest waits were those
+of the window's first seconds, before the pages were lost. The nodes had answered "too busy" while the storm was being prepared. That points to an open loop on a starved machine. No run without the storm was made beside it.

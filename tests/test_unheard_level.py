@@ -66,5 +66,7 @@ class UnheardLevel(AccountSteps, Steps, ClusterCase):
         wait_until(lambda: '"ready":[1,2,3]' in str(self.etcd.contents()), "all nodes to be ready")
         is_cut = True
         self.cluster.nodes[0].admin("POST", "/v1/upgrade/finish")
-        # Only the new level allows this.
-        node.admin("POST", f"/v1/users/{FIRST}/rename", {"to": address(1)})
+        # Only the new level allows this, and notes a cluster's first rename in etcd.
+        with self.assertRaisesRegex(AssertionError, "503 .*the coordinator is unavailable"):
+            node.admin("POST", f"/v1/users/{FIRST}/rename", {"to": address(1)})
+        self.cluster.nodes[0].admin("POST", f"/v1/users/{FIRST}/rename", {"to": address(1)})

@@ -32,6 +32,8 @@ On 0f838550, `forced` 2027037757 was the checker's fault too. A copy had made a 
 
 ## From seed 2027030000, on 0f838550
 
+20,000 each of `cluster` and `forced` ran, and over 14,000 of `moving`. Six failed, one of which is above.
+
 | Seeds | Failure | Cause, and fix |
 |---|---|---|
 | `forced` 2027036730, 2027039620 | It never became quiet | The simulator's fault. Those databases had 375 and 650 MiB, and the scrubber's last pass took most or all of the 30 s. It now waits for that pass, as long as its rate explains. Both pass |

@@ -49,3 +49,7 @@ A job that is answered `Repairing` is not dropped at once, or its page would be 
 
 **Tests.** `reads_that_wait_for_a_repair_hold_up_no_other_read_of_their_account`, `queries_that_wait_for_repairs_take_no_room_and_narrow_no_window`,
 `a_read_of_a_damaged_page_is_told_so_from_level_4_and_its_retry_waits_for_the_repair`, `a_storm_on_two_disks_puts_no_active_on_the_node_that_sends_all_patches`.
+
+**Later** the benchmark got bystanders: users of the damaged databases who get no mail, and so lose no page. In two runs of 0f838550 at a load of 63, their reads took up to 152 and 206 ms
+in the first 2 s, against a quiet p99 of 24 and 42. Other reads had a p99 of 399 and 603 in the first half second. So lost index pages may explain much of the wait, but these runs do not clear the rest.
+The capped variant had not started since `candor dev` got ports for POP3, which its proxies used too.
