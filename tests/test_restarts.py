@@ -209,11 +209,14 @@ class PowerLoss(FaultCase):
         victim = self.busiest_node()
         disk = self.disks[victim]
         self.strike(victim, victim.kill)
-        for _ in range(3):
+        for cuts in range(1, 21):
             self.run_load(1)
             victim.start()
             time.sleep(0.05)
             self.disks.cut_power(victim, stall_seconds=0.5)
+            # A cut may come before the copy has written any log.
+            if cuts >= 3 and disk.count("power_loss", "db*/log"):
+                break
         self.assertGreater(disk.count("power_loss", "db*/log"), 0)
         victim.start()
         self.recover()
