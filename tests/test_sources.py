@@ -95,7 +95,12 @@ class OneCopy(LyingCase):
             active.fault("drop-page-cache")
         self.assertEqual(active.ledger()["effective"]["drop"], 2)
         self.assertEqual(writes.wrong_on(active), [])
-        self.assertEqual([active.count("pages_detected"), active.count("pages_repaired")], [3, 3])
+        # A dropped write may have covered the page's neighbours too.
+        detected = active.count("pages_detected")
+        wait_until(lambda: len(self.cluster.incidents()) >= detected, "the incidents")
+        found = [it["page"] for it in self.cluster.incidents()]
+        self.assertEqual([found.count(page), len(found), active.count("pages_repaired")], [3, detected, detected])
+        self.assertEqual(set(found), set(range(min(found), max(found) + 1)))
         # The first repair needs a patch. The others may come from the copy's own memory.
         self.assert_only_source(active, "exact_patches")
         self.check_history()
