@@ -374,3 +374,4 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `test_a_node_without_etcd_has_the_new_level_*` expects that node to ask for etcd, and renames through another | A cluster's first rename now needs etcd, and only the new level asks for it. **Nobody else has checked this** |
 | Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. **Nobody else has checked this** |
 | `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. **Nobody else has checked this** |
+| `test_amid_catching_up_does_not_get_a_sound_disk_accused` cuts the power again, and later, if none of its three cuts met a write of the log | A copy now takes longer to open, so the test sometimes found its own fault missing. The cuts and assertions that it had are unchanged. **Nobody else has checked this** |

@@ -209,14 +209,14 @@ class PowerLoss(FaultCase):
         victim = self.busiest_node()
         disk = self.disks[victim]
         self.strike(victim, victim.kill)
-        for cuts in range(1, 21):
+        # If the first three cuts come before any copy has opened, further ones come later.
+        for pause in (0.05, 0.05, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.8):
+            if pause > 0.05 and disk.count("power_loss", "db*/log"):
+                break
             self.run_load(1)
             victim.start()
-            time.sleep(0.05)
+            time.sleep(pause)
             self.disks.cut_power(victim, stall_seconds=0.5)
-            # A cut may come before the copy has written any log.
-            if cuts >= 3 and disk.count("power_loss", "db*/log"):
-                break
         self.assertGreater(disk.count("power_loss", "db*/log"), 0)
         victim.start()
         self.recover()
