@@ -152,6 +152,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The package](package.md) | It never starts or restarts a node |
 | [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
 | [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
+| [What the fixes since 0.3.0 cost](what-the-fixes-cost.md) | About a quarter of the operations a second |
+| [Leads that nobody has followed](leads-not-followed.md) | None is shown to be a bug |
 
 ## Checking
 
