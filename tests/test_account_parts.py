@@ -7,8 +7,7 @@ from harness import mail
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, PASSWORD, address
-from harness.disk import PAGE_BYTES, Pages
-from harness.lying import NO_SCRUBBING
+from harness.lying import lose_page
 from harness.moving import names
 from harness.sieve import ManageSieve
 from harness.syncing.shuffler import multiappend
@@ -120,14 +119,7 @@ class Exports(ClusterCase):
         session.ok(f"CREATE {folder}")
         session.ok(multiappend(folder, [mail.message(number, 300) for number in range(400)]))
         session.ok(f"DELETE {folder}")
-        self.cluster.checkpoint()
-        pages = Pages(self.cluster.living(), 0).all()
-        leaf = max(pages, key=lambda number: pages[number].count(folder.encode()))
-        for node in self.cluster.nodes:
-            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        lose_page(self.cluster, lambda pages: max(pages, key=lambda number: pages[number].count(folder.encode())))
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", "--accept-data-loss", seconds=200)
         self.assertIn("LOST: the rest of the list of hidden and kept mail", result.stdout)
         self.assertIn("nothing was given up", result.stderr)

@@ -12,7 +12,7 @@ from harness import cluster, mail
 from harness.archive import S3, ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address, candor
-from harness.disk import PAGE_BYTES, Pages, holding
+from harness.disk import PAGE_BYTES, Pages, holding, spoil_pages
 from harness.imap import ImapError
 from harness.lmtp import LmtpError
 from harness.sieve import ManageSieve
@@ -69,10 +69,7 @@ class Anywhere:
         self.wrap_log(address(2))
         self.flush_and_let_log_go()
         self.cluster.checkpoint()
-        for node in self.cluster.nodes:
-            Pages(node, 0).write({0: bytes(pages * PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, dict.fromkeys(range(pages), bytes(PAGE_BYTES)))
         self.assertEqual((self.mailbox(address(0)), self.mailbox(address(1))), expected)
         self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
         self.assertGreater(sum(node.count("from_archive") for node in self.cluster.nodes), 1000)
@@ -411,10 +408,7 @@ class StalePages(ArchiveCase):
         for path in hidden:
             path.unlink()
         lost = [n for n, it in Pages(self.cluster.living(), 0).all().items() if b"$Changed" in it]
-        for node in self.cluster.nodes:
-            Pages(node, 0).put({number: bytes(PAGE_BYTES) for number in lost})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {number: bytes(PAGE_BYTES) for number in lost})
         self.hidden = hidden
         return self.flags()
 
@@ -447,9 +441,7 @@ class WithoutAnArchive(ClusterCase):
         body = sorted(holding(Pages(node, 0).all(), [sent.pop(2)]))
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False)
-            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {body[len(body) // 2]: bytes(PAGE_BYTES)})
         result = self.cluster.command("user salvage", address(0), self.folder / "maildir")
         self.assertEqual(result.returncode, 3, result.stderr)
         [lost] = [line for line in result.stdout.splitlines() if line.startswith("LOST")]

@@ -3,9 +3,8 @@
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.disk import PAGE_BYTES, Pages
 from harness.fleet import Fleet
-from harness.lying import NO_SCRUBBING
+from harness.lying import lose_page
 from harness.syncing.shuffler import multiappend
 from harness.system import wait_until
 
@@ -20,14 +19,7 @@ class Growth(Fleet, ClusterCase):
         session = cluster.living().imap(HARMED)
         session.ok(multiappend("INBOX", [mail.message(number, 300) for number in range(400)]))
         session.ok("SUBSCRIBE needle")
-        cluster.checkpoint()
-        pages = Pages(cluster.living(), 0).all()
-        leaf = max(number for number, image in pages.items() if b"needle" in image)
-        for node in cluster.nodes:
-            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
-        for node in cluster.nodes:
-            node.fault("drop-page-cache")
+        lose_page(cluster, lambda pages: max(number for number, image in pages.items() if b"needle" in image))
         self.assertEqual(session.run('LSUB "" *').status, "NO")
         wait_until(lambda: cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 

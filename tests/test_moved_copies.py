@@ -7,7 +7,7 @@ import time
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.disk import LOG_BYTES, Pages, holding
+from harness.disk import LOG_BYTES, Pages, holding, spoil_pages
 from harness.system import wait_until
 from test_moves import Moves
 
@@ -145,10 +145,7 @@ class MovedCopies(Moves, ClusterCase):
         self.await_move(old, new, database)
         for node in self.cluster.others(old):
             node.set_repair(log_rebuilds=False)
-        for node in self.cluster.others(old):
-            Pages(node, database).put({pages[len(pages) // 2]: bytes(16384)})
-        for node in self.cluster.others(old):
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.others(old), database, {pages[len(pages) // 2]: bytes(16384)})
         self.cluster.command("verify")
         result = self.cluster.command("user salvage", address(0), self.folder / "maildir", "--accept-data-loss")
         self.assertIn(f"nothing was given up, since node {old.id}", result.stderr, result.stdout)
@@ -171,9 +168,7 @@ class MovedCopies(Moves, ClusterCase):
         self.assertEqual(self.cluster.command("node drain", old.id, "--wait").returncode, 0)
         for node in self.cluster.others(old):
             node.set_repair(log_rebuilds=False)
-        for node in self.cluster.others(old):
-            Pages(node, 0).put({pages[len(pages) // 2]: bytes(16384)})
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.others(old), 0, {pages[len(pages) // 2]: bytes(16384)})
         return old
 
     def test_no_dead_node_is_removed_before_the_pages_of_its_databases_have_been_read(self):

@@ -8,7 +8,7 @@ from harness import mail
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
-from harness.disk import PAGE_BYTES, Pages, holding
+from harness.disk import PAGE_BYTES, Pages, holding, spoil_pages
 from harness.lying import NO_SCRUBBING
 from harness.sieve import ManageSieve, Relay
 from harness.system import wait_until
@@ -81,9 +81,7 @@ class Exports(ClusterCase):
         page = sorted(holding(Pages(self.cluster.living(), 0).all(), [lost]))[2]
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-            Pages(node, 0).put({page: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {page: bytes(PAGE_BYTES)})
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         maildir = self.folder / "maildir"

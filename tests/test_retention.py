@@ -8,7 +8,7 @@ from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase, FaultCase
 from harness.clock import YEAR, Clock
 from harness.cluster import address
-from harness.disk import PAGE_BYTES, Pages
+from harness.disk import PAGE_BYTES, Pages, spoil_pages
 from harness.lying import NO_SCRUBBING
 from harness.pop3 import Pop3
 from harness.retention import Shredder, exported_mail, kept_mail, object_ids, shown_mail
@@ -110,9 +110,7 @@ class LostPage(Retaining, ClusterCase):
         page = min(at for at, image in images.items() if any(it in image for it in lines))
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-        for node in self.cluster.nodes:
-            Pages(node, 0).put({page: bytes(PAGE_BYTES)})
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {page: bytes(PAGE_BYTES)})
         done = self.cluster.command("hold export", ANN, self.folder / "kept", seconds=200)
         self.assertEqual((done.returncode, 'LOST: UID 1 of "Work"' in done.stdout), (3, True), done)
         self.assertEqual(exported_mail(self.folder / "kept"), kept)

@@ -18,7 +18,7 @@ from harness import checker, cluster, history, mail
 from harness.block import BlockDisks, device_bytes
 from harness.case import ClusterCase
 from harness.client import Interrupted
-from harness.disk import LOG_BYTES, PAGE_BYTES, File, Pages, as_in, holding
+from harness.disk import LOG_BYTES, PAGE_BYTES, File, Pages, as_in, holding, spoil_pages
 from harness.fuse import Disks
 from harness.history import Save, Violation
 from harness.load import Load
@@ -154,9 +154,7 @@ class Scenarios:
             return written and all(File(node, 0, "root").digest() != roots[node] for node in victims)
 
         wait_until(checkpointed, "a checkpoint of the two", pause=0.2)
-        for node in victims:
-            Pages(node, 0).put(dict.fromkeys(pages, b"?" * PAGE_BYTES))
-            node.fault("drop-page-cache")
+        spoil_pages(victims, 0, dict.fromkeys(pages, b"?" * PAGE_BYTES))
         reader.list()
         self.assertGreater(self.active.count("pages_detected"), 0)
         self.disks[self.second].heal()

@@ -4,7 +4,7 @@ from harness import mail
 from harness.archive import ArchiveCase
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.disk import PAGE_BYTES, Pages, holding
+from harness.disk import PAGE_BYTES, Pages, holding, spoil_pages
 from harness.lying import NO_SCRUBBING
 from harness.syncing.shuffler import multiappend
 from harness.system import wait_until
@@ -20,9 +20,7 @@ class Salvage(ClusterCase):
         leaf = max(number for number, image in pages if b"needle" in image)
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {leaf: bytes(PAGE_BYTES)})
 
     def test_a_lost_leaf_of_subscriptions_costs_no_other_mail(self):
         self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
@@ -141,10 +139,7 @@ class GivingUp(ArchiveCase):
         self.archive.cut_off()
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-        for node in self.cluster.nodes:
-            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {body[len(body) // 2]: bytes(PAGE_BYTES)})
         self.assertEqual(self.cluster.command("verify").returncode, 3)
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", "--accept-data-loss", seconds=200)
         self.assertNotIn("GIVEN UP", result.stdout)
@@ -187,10 +182,7 @@ class GivingUpAccounts(ClusterCase):
         self.cluster.checkpoint()
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-        for node in self.cluster.nodes:
-            Pages(node, 0).put({DIRECTORY_PAGE: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, {DIRECTORY_PAGE: bytes(PAGE_BYTES)})
         self.cluster.command("verify")
         wait_until(lambda: "lists the database's accounts" in self.cluster.command("database give-up-accounts", 0).stdout, "its owner")
         self.assertEqual(self.cluster.quarantine()["page_count"], 1)

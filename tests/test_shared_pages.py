@@ -5,7 +5,7 @@ from contextlib import closing
 
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.disk import PAGE_BYTES, File, Pages
+from harness.disk import PAGE_BYTES, File, Pages, spoil_pages
 from harness.lmtp import LmtpError
 from harness.system import wait_until
 
@@ -42,8 +42,7 @@ class SharedPages(ClusterCase):
     def test_mail_flows_again_when_no_copy_has_the_summary_or_the_receipts(self):
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False)
-            Pages(node, 0).put(dict.fromkeys([SUMMARY, RECEIPTS], b"Z" * PAGE_BYTES))
-            node.fault("drop-page-cache")
+        spoil_pages(self.cluster.nodes, 0, dict.fromkeys([SUMMARY, RECEIPTS], b"Z" * PAGE_BYTES))
         first, *others = self.cluster.nodes
         self.assertFalse(self.deliver(first))
         wait_until(lambda: self.deliver(first), "a delivery", 30, pause=0.2)

@@ -5,7 +5,7 @@ The faults are made from outside, by putting old or foreign bytes into the files
 
 import time
 
-from harness.disk import Pages, as_in
+from harness.disk import Pages, as_in, spoil_pages
 from harness.lying import FAST_SCRUBBING, NO_SCRUBBING, SOURCES, LyingCase
 from harness.system import wait_until
 
@@ -116,9 +116,7 @@ class OneCopy(LyingCase):
             self.cluster.checkpoint()
             for database, nodes in liars.items():
                 changed = Pages(nodes[0], database).unlike(before[database])
-                for node in nodes:
-                    Pages(node, database).put(as_in(before[database], changed))
-                    node.fault("drop-page-cache")
+                spoil_pages(nodes, database, as_in(before[database], changed))
         self.run_load(1)
         for database, nodes in liars.items():
             for node in nodes:

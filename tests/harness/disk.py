@@ -3,6 +3,8 @@
 import hashlib
 import os
 
+from .system import in_parallel
+
 BLOCK_BYTES = 4096
 PAGE_BYTES = 16384
 LOG_BYTES = 64 << 20
@@ -54,6 +56,19 @@ class Pages(File):
     def unlike(self, images):
         """The pages that do not have these images."""
         return sorted(n for n, image in self.get(images).items() if image != images[n])
+
+
+def spoil_pages(nodes, database, images):
+    """Puts wrong images on several disks, and leaves the right ones in no node's memory.
+
+    The caches are emptied one after another. If that were done only afterwards, the first node
+    could notice the damage, and repair it from the cache of the last.
+    """
+    for node in nodes:
+        node.fault("drop-page-cache")
+    in_parallel(lambda node: Pages(node, database).put(images), nodes)
+    for node in nodes:
+        node.fault("drop-page-cache")
 
 
 def holding(snapshot, messages):

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 
 from . import mail
 from .case import FaultCase
-from .disk import LOG_BYTES, File, Pages, as_in, holding
+from .disk import LOG_BYTES, PAGE_BYTES, File, Pages, as_in, holding, spoil_pages
 from .skewed import SkewedLoad
 from .system import in_parallel, wait_until
 
@@ -19,6 +19,23 @@ SOURCES = {
 }
 NO_SCRUBBING = {"scrub_mib_per_second": 0}
 FAST_SCRUBBING = {"scrub_mib_per_second": 64, "scrub_every_seconds": 1}
+
+
+def lose_page(cluster, choose):
+    """Makes every copy of database 0 lose the page that `choose` picks among the images by number.
+
+    Background work may have the page in hand just then, and write it anew. It is then lost again.
+    """
+
+    def is_lost():
+        cluster.checkpoint()
+        page = choose(Pages(cluster.living(), 0).all())
+        spoil_pages(cluster.nodes, 0, {page: bytes(PAGE_BYTES)})
+        return cluster.verify(0)["unrepairable"] >= len(cluster.nodes)
+
+    for node in cluster.nodes:
+        node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+    wait_until(is_lost, "the loss of a page", 120)
 
 
 @dataclass
@@ -42,12 +59,7 @@ class Writes:
         return self.only(self.index)
 
     def lose_on(self, *nodes):
-        """On all at once, and with no page in memory: a read-back in between would repair from what is left."""
-        for node in nodes:
-            node.fault("drop-page-cache")
-        in_parallel(lambda node: Pages(node, self.database).put(self.old), nodes)
-        for node in nodes:
-            node.fault("drop-page-cache")
+        spoil_pages(nodes, self.database, self.old)
 
     def wrong_on(self, node):
         return Pages(node, self.database).unlike(self.new)
