@@ -337,7 +337,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The two expected failures of `test_unnoted_orders` expect a refusal, and repeat the order after the outage | **Less strict.** They rightly demand that an order in an outage is not confirmed. But their last check now judges only the repeated order. One that is in force, was refused and is not repeated can still be undone unseen, and **no test shows that any more** |
 | Five other tests expect 503 for an order while etcd or the archive is away | As strict about the order's effect, for a changed promise. The fleet's test takes any refusal, and does not check that its order was in force |
 | `test_known_issues.MissedRemoval` is gone. `test_members` expects `node remove` to fail until every node has saved it, and no link after that | **Narrower.** The old steps still give the removed node a link, which is now a row of the fault model and has no expected failure. The new test looks only once the absent node has been told. Stricter about the command |
-| `test_the_list_of_accounts_ends_all_the_same` is gone, since its steps no longer make two accounts of one name | **Narrower.** It guarded against a `user list` that never ends. An account can still be listed under another's name if a forcing undoes both records of a rename, and no test goes there. The tests that remain are stricter |
+| `test_the_list_of_accounts_ends_all_the_same` is gone, since its steps no longer make two accounts of one name | **Narrower.** It guarded against a `user list` that never ends. An account can still be listed under another's name if a forcing undoes both records of a rename, and no test goes there. The tests that remain are stricter. A second reader agrees, and it is not mended |
 | `a_forcing_outranks_two_earlier_ones_that_it_never_knew` gives way to a test of descent, and to `rival_timelines` | Right, since numbers no longer decide where the record lists its timelines. **Narrower:** they still do if it has no list, and that open bug has no expected failure now |
 | `test_mail_that_both_disks_forget_*` is renamed, and kills etcd instead of deleting its notes | As strict, with a real fault. It is still expected to fail |
 | Three tests of `test_sabotage`, and `test_forgotten_handovers`, also delete the nodes' saved commit positions | As strict. Else the database would wait, and the defences behind that would go untested |
@@ -352,13 +352,13 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The tests with 4,096 names are unchanged, but no longer reach the shared keys | As strict together with `no_name_falls_that_a_small_quota_left_*`, which does |
 | A diverged copy must stay for 4 s, not 50, and be gone by 30 s, not 120. The ending's excuse for it is gone, with its control | Stricter about the wait. The shorter stay follows the product, and a new scenario demands the page from the files that were set aside |
 | The simulator's ending waits for the scrubbers' passes, and in runs with short-lived log for the zeroing, before it demands quiet | **Less strict** about time. A pass gets what its size needs and 10 s, and zeroing 6 s and 1 s for each MiB, on the slowest clock. Other work that ends within that time goes unseen. Work that never ends still fails. A third of stormy runs now have short-lived log, so seeds take other courses |
-| The checker of sources forgets segments that are missing at an opening | **Less strict.** It does not ask whether a fault took them, so it would also excuse a segment that the product had failed to make durable. A removal that the product asks for is judged as before |
+| The checker of sources forgets segments that are missing at an opening | **Less strict.** It does not ask whether a fault took them, so it would also excuse a segment that the product had failed to make durable. A removal that the product asks for is judged as before. A second reader agrees, and it is not mended |
 | That checker counts log as let go while its segment is being removed, and a torn page as had once the copy has written it again | **Less strict** in those two cases. The second goes by the version that the write claims, and holds for all later writes of that page. The rule for a last source is unchanged. Stricter in that it now judges zeroed log |
 | The checker of histories tries short, limited searches first | As strict. They accept only orders that the full search allows, and only a search without that limit rejects. An undecided history still fails |
 | The excuse for waiting beside two empty copies asks that a fault replaced those disks, or made them lie about their logs | Stricter. This mends the earlier row, though it asks only whether the fault could have emptied them |
 | The simulator's operator waits for a loss to be shown before it repeats a forcing that was cut off | **Less strict** about time, by one bounded wait. It still gives up nothing that the first order kept |
-| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over |
-| `the_mail_of_the_first_seconds_without_a_copy_*` fills both rings, and pauses after each delivery | The assertions are the same. **Narrower:** the load is gentler, so it no longer tries a burst |
+| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over. A second reader agrees, and it is not mended |
+| `the_mail_of_the_first_seconds_without_a_copy_*` fills both rings, and pauses after each delivery | The assertions are the same. **Narrower:** the load is gentler, so it no longer tries a burst. A second reader agrees, and it is not mended |
 | The simulator holds replies at the active's node, and its third parties save positions | As strict: no verdict changed. Those saves are whole at once, and its lying disks never drop them |
 | The model of third parties is rewritten, with crashes and activations | Stricter about loss: it keeps its three mutations and adds five. "The client gets its reply" became "no party that has failed holds up a reply", since crashes can now go on for ever |
 | The storm's benchmark sends no new mail to a quarter of its users, and times their reads apart | Stricter: two more verdicts, at the same limits and rates. Its figures cannot be compared exactly with earlier ones |
@@ -370,8 +370,8 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | IDLE with no folder selected is expected to make one call, not none | As strict. It now checks the login |
 | Tests of fixed bugs are no longer expected to fail, several tests and models have more cases, and others follow changed signatures | Stricter, or the same |
 | The earlier change to `test_no_ring_sync_on_*` has now been checked | As strict. It still demands a write through the ring, and the sabotage must be caught |
-| The checker of sources lets the log before a checkpoint go if a start has made a torn page right from the log after it | **Less strict,** in that one case. **Nobody else has checked this** |
-| `test_a_node_without_etcd_has_the_new_level_*` expects that node to ask for etcd, and renames through another | A cluster's first rename now needs etcd, and only the new level asks for it. **Nobody else has checked this** |
-| Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. **Nobody else has checked this** |
-| `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. **Nobody else has checked this** |
-| `test_amid_catching_up_does_not_get_a_sound_disk_accused` cuts the power again, and later, if none of its three cuts met a write of the log | A copy now takes longer to open, so the test sometimes found its own fault missing. The cuts and assertions that it had are unchanged. **Nobody else has checked this** |
+| The checker of sources lets the log before a checkpoint go if a start has made a torn page right from the log after it | **Less strict,** in that one case. Checked by another, by reading: the exception needs a torn read, and then a write of a logged version that is not before the checkpoint |
+| `test_a_node_without_etcd_has_the_new_level_*` expects that node to ask for etcd, and renames through another | A cluster's first rename now needs etcd, and only the new level asks for it. Checked by another, by reading: it still tells the two levels apart, but no longer shows a rename succeed through a node without etcd |
+| Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. Checked by another, by reading: the same mail is demanded. **Narrower:** withholding by the keyword's name alone left the product, and a test that is expected to fail shows the gap |
+| `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. Checked by another, by reading: as strict for its own page. **Less strict** for others, since it takes any unbroken run of neighbours |
+| `test_amid_catching_up_does_not_get_a_sound_disk_accused` cuts the power again, and later, if none of its three cuts met a write of the log | A copy now takes longer to open, so the test sometimes found its own fault missing. The cuts and assertions that it had are unchanged. Checked by another, by reading: as strict. The first three cuts always run, and the fault must still be seen |
