@@ -375,3 +375,9 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. Checked by another, by reading: the same mail is demanded. **Narrower:** withholding by the keyword's name alone left the product, and a test that is expected to fail shows the gap |
 | `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. Checked by another, by reading: as strict for its own page. **Less strict** for others, since it takes any unbroken run of neighbours |
 | `test_amid_catching_up_does_not_get_a_sound_disk_accused` cuts the power again, and later, if none of its three cuts met a write of the log | A copy now takes longer to open, so the test sometimes found its own fault missing. The cuts and assertions that it had are unchanged. Checked by another, by reading: as strict. The first three cuts always run, and the fault must still be seen |
+
+## Spoiling a page on several disks
+
+| change | why |
+|---|---|
+| Tests that spoil a page on several disks empty the caches beforehand too. Two of them also verify the database, and repeat the fault until it has taken place | [The fault sometimes missed](bugs/a-test-did-not-lose-its-page.md). The assertions are unchanged, but in those two the verification meets the damage first. **Nobody else has checked this** |
