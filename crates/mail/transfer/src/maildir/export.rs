@@ -29,6 +29,8 @@ const MAX_FILE_NAME_BYTES: usize = 255;
 pub struct Draft {
     path: PathBuf,
     target: PathBuf,
+    /// How many of the folders above it had to be made.
+    new_parents: usize,
 }
 
 impl Draft {
@@ -41,9 +43,14 @@ impl Draft {
         let name = target.file_name().unwrap_or_default().to_string_lossy();
         let path = target.with_file_name(format!("{name}.unfinished-{}", std::process::id()));
         let parent = path.parent().unwrap_or(&path);
+        let new_parents = parent.ancestors().take_while(|it| !it.exists()).count();
         fs::create_dir_all(parent).map_err(Error::file(parent))?;
         (DirBuilder::new().mode(0o700).create(&path)).map_err(Error::file(&path))?;
-        Ok(Self { path, target })
+        Ok(Self {
+            path,
+            target,
+            new_parents,
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -61,13 +68,15 @@ impl Draft {
 
     /// Syncs it, and gives it its name. Nothing can be added after that.
     pub async fn publish(self) -> Result<()> {
-        off_thread(move || self.rename().map_err(Error::file(&self.path))).await
+        let sync = |it: &Path| File::open(it)?.sync_all();
+        off_thread(move || self.rename(&sync).map_err(Error::file(&self.path))).await
     }
 
-    fn rename(&self) -> io::Result<()> {
-        sync_tree(&self.path, &|it| File::open(it)?.sync_all())?;
+    fn rename(&self, sync: &(impl Fn(&Path) -> io::Result<()> + Sync)) -> io::Result<()> {
+        sync_tree(&self.path, sync)?;
         fs::rename(&self.path, &self.target)?;
-        File::open(self.target.parent().unwrap_or(&self.target))?.sync_all()
+        let parents = self.target.ancestors().skip(1);
+        parents.take(self.new_parents + 1).try_for_each(sync)
     }
 }
 
@@ -280,4 +289,23 @@ fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<b
 fn put(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
     let path = directory.join(name);
     fs::write(&path, content).map_err(Error::file(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_folder_that_an_export_gives_a_new_entry_is_synced() {
+        for failing in ["", "old", "old/a", "old/a/b"] {
+            let root = tempfile::tempdir().unwrap();
+            fs::create_dir(root.path().join("old")).unwrap();
+            let draft = Draft::begin(&root.path().join("old/a/b/mail")).unwrap();
+            let sync = |it: &Path| match it == root.path().join(failing) {
+                true => Err(io::Error::other("it failed")),
+                false => Ok(()),
+            };
+            assert_eq!(draft.rename(&sync).is_ok(), failing.is_empty(), "{failing}");
+        }
+    }
 }
