@@ -89,6 +89,7 @@ class OtherHistories(LockoutCase):
         self.assertEqual([self.login_result(ANN, NEW_PASSWORD), self.login_result(BOB)], ["UNAVAILABLE"] * 2)
         said = self.confirm()
         self.assertTrue(ANN in said and BOB in said, said)
+        self.assertEqual([self.login_result(ANN, NEW_PASSWORD), self.login_result(BOB)], ["CONTACTADMIN"] * 2)
 
     def test_an_order_that_was_made_up_for_and_lifted_does_not_return(self) -> None:
         before, first = self.archived_moment(), self.histories()

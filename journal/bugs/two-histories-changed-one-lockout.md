@@ -6,8 +6,9 @@
 
 **Cause.** The comparison sees only the states at the parting and at the ends. It guessed at what lay between.
 
-**Fix.** Such an account counts as uncertain. It keeps its deleted mail and its logins wait until `confirm-accounts`, which names it.
+**Fix.** The other history's order counts as undone. The account keeps its deleted mail or its logins wait, and `confirm-accounts` holds or suspends it.
+The first fix only named the account, and then opened it.
 
-**Cost.** More accounts wait after a restore beside other histories. The operator must repeat their orders before confirming.
+**Cost.** After a restore beside other histories, an account may be suspended or held without need. The operator must resume or release it.
 
 **Tests.** `test_an_account_waits_if_both_histories_have_changed_its_lockouts`.

@@ -239,8 +239,8 @@ impl<'a> Earlier<Latest<'a>> {
 /// | the difference | verdict |
 /// |---|---|
 /// | The restored log has made or replaced the account | None |
-/// | Both logs have replaced the password | Unknown: the other may have had this one too |
-/// | The restored log lifted a suspension or hold | Unknown: the other may have ordered it anew |
+/// | Both logs have replaced the password | Undone: the other may have had this one too |
+/// | The restored log lifted a suspension or hold | Undone: the other may have ordered it anew |
 /// | The other log made it | Undone |
 /// | A suspension or hold, and the parting is not known | Undone |
 /// | Any other, and the parting is not known | Unknown |
@@ -263,13 +263,12 @@ fn judge(
     let id = |it: Option<&AccountState>| it.map(|it| it.profile.incarnation.account_id());
     let verdict = |order| match order {
         Safeguard::NewPassword if is_parting && ours.contains(&order) => {
-            theirs.contains(&order).then_some(Safeguard::Unknown)
+            theirs.contains(&order).then_some(order)
         }
         Safeguard::Deletion if is_parting && id(before) != id(then) => None,
         _ if theirs.contains(&order) => Some(order),
-        Safeguard::Suspension | Safeguard::LegalHold if !is_parting => Some(order),
+        Safeguard::Suspension | Safeguard::LegalHold => Some(order),
         _ if !is_parting => Some(Safeguard::Unknown),
-        Safeguard::Suspension | Safeguard::LegalHold => Some(Safeguard::Unknown),
         Safeguard::NewPassword if is_given_up && before.is_none() => Some(Safeguard::Unknown),
         _ => None,
     };
