@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import unittest
 
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
@@ -34,6 +35,17 @@ class Forced(AccountSteps, SetAsideCase):
         self.assertEqual(self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
         self.order("database confirm-accounts", "--all")
         self.assertEqual(self.login_result(BYSTANDER), "OK")
+
+    def test_a_repeated_deletion_finds_nothing_left_only_once_it_outlasts_a_forcing(self) -> None:
+        def delete_in_an_outage() -> None:
+            self.etcd.kill()
+            for _ in range(2):
+                self.assertIn("finds nothing left to delete", self.refusal("user delete", LOCKED_OUT))
+            self.etcd.start()
+            wait_until(lambda: "no such account" in self.refusal("user delete", LOCKED_OUT), "its confirmation")
+
+        self.lose_and_force(delete_in_an_outage)
+        self.assertIn(f"{LOCKED_OUT} is now suspended", self.order("database confirm-accounts", "--all"))
 
     def test_logins_wait_if_etcd_went_back_to_before_the_order(self) -> None:
         backup = self.etcd.back_up()
@@ -195,6 +207,13 @@ class Restored(AccountSteps, ArchiveCase):
         self.archive.reconnect()
         wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "its confirmation")
         in_parallel(lambda node: node.kill(), self.cluster.nodes)
+        self.cluster = self.restore("new")
+        self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
+
+    # Known issue: the archive is the same as if the order had never been given.
+    @unittest.expectedFailure
+    def test_an_order_that_got_503_and_was_not_repeated_outlasts_a_restore(self) -> None:
+        self.lose_the_cluster_after_an_order_in_an_outage()
         self.cluster = self.restore("new")
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 

@@ -41,11 +41,11 @@ pub enum ApiError {
     )]
     RemovalUnsaved(NodeId, Vec<u32>),
     #[error(
-        "the order is in force, but etcd is away, so a forcing of database {0} could undo it unseen. Repeat it once etcd is back"
+        "the order is in force, but etcd is away, so a forcing of database {0} could undo it unseen. Repeat it once etcd is back. A repeat that finds nothing left to delete or revoke confirms it too"
     )]
     OrderUnnoted(DatabaseId),
     #[error(
-        "the order is in force, but the archive lacks it, so a restore could undo it unseen. Repeat it once `candor archive flush` succeeds"
+        "the order is in force, but the archive lacks it, so a restore could undo it unseen. Repeat it once `candor archive flush` succeeds. A repeat that finds nothing left to delete or revoke confirms it too"
     )]
     OrderUnarchived,
     #[error(
