@@ -2,9 +2,9 @@
 
 import contextlib
 import time
-import unittest
 
 from harness import mail
+from harness.accounts import maildir
 from harness.disk import BLOCK_BYTES
 from harness.sieve import ManageSieve
 from harness.system import wait_until
@@ -161,18 +161,48 @@ class PutBack(SetAsideCase):
     def test_mail_that_expired_from_junk_is_undecided_after_a_second_exemption(self) -> None:
         self.assert_expired_mail_is_undecided_after_a_second_exemption("Junk")
 
-    @unittest.expectedFailure
     def test_mail_that_expired_under_any_name_is_undecided_after_a_second_exemption(self) -> None:
         self.assert_expired_mail_is_undecided_after_a_second_exemption("Doubtful")
 
-    @unittest.expectedFailure
     def test_a_second_run_does_not_return_what_was_put_back_and_then_deleted(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         self.lose_and_force(lambda: self.deliver(ANN, "unwanted"))
         self.succeed("database put-back", 0)
         self.do("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
-        self.cluster.command("database put-back", 0)
+        self.assertIn("1 left out as deleted", self.succeed("database put-back", 0, "--with-undecided"))
         self.assertEqual(self.mail_in("INBOX"), [])
+        self.succeed("database put-back", 0, "--with-deleted")
+        self.assertEqual(len(self.mail_in("INBOX")), 1)
+
+    def lose_a_copy(self, source: str, target: str) -> bytes:
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        copied = self.deliver(ANN, "copied")
+        self.do("CREATE Older", "CREATE Newer", "CREATE Elsewhere", "SELECT INBOX", f"MOVE 1 {source}")
+        self.lose_and_force(lambda: self.do(f"SELECT {source}", f"COPY 1 {target}"))
+        return copied
+
+    def test_a_lost_copy_returns_though_its_original_has_been_moved(self) -> None:
+        copied = self.lose_a_copy("Newer", "Older")
+        self.do("SELECT Newer", "MOVE 1 Elsewhere")
+        for _ in range(2):
+            self.assertNotIn("left out", self.succeed("database put-back", 0))
+            self.assertEqual([self.mail_in(it) for it in ("Older", "Newer", "Elsewhere")], [[copied], [], [copied]])
+
+    def test_a_second_run_does_not_double_what_was_put_back_and_then_moved(self) -> None:
+        copied = self.lose_a_copy("Older", "Newer")
+        self.do("SELECT Older", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        self.succeed("database put-back", 0)
+        self.do("SELECT Newer", "MOVE 1 Elsewhere")
+        self.succeed("database put-back", 0)
+        self.assertEqual([self.mail_in(it) for it in ("Older", "Newer", "Elsewhere")], [[], [], [copied]])
+
+    def test_a_lost_folder_is_named_though_confirming_has_raised_the_uidvalidities(self) -> None:
+        self.start(databases=1, users=2, cache_mib=4).wait_healthy()
+        self.succeed("migrate", BOB, "--from", maildir(self.folder / "source", 3_000_000_000, "migrated"))
+        self.deliver(ANN, "old")
+        self.lose_and_force(lambda: self.do("CREATE Empty"))
+        self.succeed("database confirm-accounts", 0)
+        self.assertIn('it has the folder "Empty"', self.cluster.command("database put-back", 0).stdout)
 
     def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()

@@ -1,6 +1,7 @@
 """`candor user restore` fills the account that was meant, and says what it leaves out."""
 
 import contextlib
+import itertools
 import json
 import re
 import time
@@ -113,6 +114,23 @@ class Restore(RestoreCase):
         self.assertIn("had kept, 1 in all", self.run_command("user restore", ANN, "--at", then, code=3))
         self.run_command("hold place", ANN)
         self.run_command("user restore", ANN, "--at", then)
+
+    def test_a_folder_that_is_refused_for_good_holds_back_no_later_one(self) -> None:
+        self.start(databases=1, users=1)
+        self.deliver([ANN])
+        self.do(ANN, "CREATE Early", "CREATE Late", "SELECT INBOX", "COPY 1 Early", "MOVE 1 Late")
+        then = moment()
+        self.do(ANN, "DELETE Early", "SELECT Late", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE")
+        with contextlib.closing(self.cluster.living().imap(ANN)) as session:
+            # Each name brings its parents, so few commands use up the account's folders.
+            numbers = itertools.count()
+            for depth in (200, 15, 0):
+                while session.run(f"CREATE {next(numbers)}{'/x' * depth}").status == "OK":
+                    pass
+            done = self.cluster.command("user restore", ANN, "--at", then, seconds=120)
+            self.assertEqual(session.status("Late")["MESSAGES"], 1, done)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn('NOT RESTORED: the folder "Early" and its messages, 1 in all', done.stdout)
 
     def test_a_folder_that_a_migration_had_closed_holds_nothing_back(self) -> None:
         self.start(users=1)

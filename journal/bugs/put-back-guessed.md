@@ -20,10 +20,7 @@ Three more guesses went the same way: hidden mail, mail in a folder that expires
 or if the copy had renamed Junk and the database had deleted it. Now a folder may have been Trash or Junk if the database has deleted it, or if it has a usual name of theirs on either side.
 So the older mail of any deleted folder that the copy does not expire is undecided.
 
-**Still open.** Each has a test in `test_put_back_is_whole` that is expected to fail. Both need a new stored record, and neither record has been tried.
-
-- A folder with an unusual name that was Junk and is exempted again looks like any other, because its watermarks go with its use. Its expired mail counts as deleted. `--with-deleted` returns it.
-- Nothing records a run, so a second one returns what the first put back and its user then deleted.
+Two guesses were left, which needed [stored notes](put-back-had-no-notes.md).
 
 **Tests.** `test_mail_that_was_saved_by_renaming_junk_is_undecided_once_junk_is_deleted`, `test_mail_that_expired_from_junk_is_undecided_after_a_second_exemption`,
 `test_mail_that_had_been_saved_from_junk_returns_though_both_sides_deleted_junk`, `test_deleted_mail_that_looks_like_lost_mail_does_not_return_unasked`.

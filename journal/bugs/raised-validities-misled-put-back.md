@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** The tester's proof passes. The suite has no test of its own yet.
+**Tests.** `test_a_lost_folder_is_named_though_confirming_has_raised_the_uidvalidities`.

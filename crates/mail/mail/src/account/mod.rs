@@ -13,6 +13,7 @@ mod last_login;
 pub(crate) mod limits;
 pub(crate) mod mailbox;
 pub(crate) mod name_changes;
+pub(crate) mod past_events;
 pub(crate) mod returned_pages;
 pub(crate) mod scripts;
 pub(crate) mod sendings;

@@ -152,6 +152,8 @@ pub enum Query {
     StoredIds { folder: FolderId, uids: UidSet },
     /// `Sizes`, of the first of `uids` that exist. From level 5 on.
     Sizes { folder: FolderId, uids: UidSet },
+    /// `PastEvents`: those of them that have happened. At most [`super::MAX_PAST_EVENTS`]. From level 5 on.
+    PastEvents(Vec<super::PastEvent>),
 }
 
 pub const HAS_FOLDER_LEVEL: u64 = 5;

@@ -146,6 +146,7 @@ pub enum Answer {
         sizes: Vec<MessageSize>,
         next: Option<Uid>,
     },
+    PastEvents(Vec<super::PastEvent>),
 }
 
 /// All that POP3 lists of a message.

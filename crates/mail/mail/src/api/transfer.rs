@@ -82,6 +82,27 @@ pub enum Step {
     /// `Done`. From [`super::DESTROY_HIDDEN_LEVEL`] on. An operator's word destroys those of these hidden
     /// messages whose time is up. Those that a legal hold has kept are passed over.
     DestroyHidden(Vec<HiddenId>),
+    /// Like `PutBack`, and notes that event in the same transaction. From level 5 on.
+    PutBackAndNote {
+        folder: String,
+        message: NewMessage,
+        id: PutBackId,
+    },
+}
+
+pub const PAST_EVENTS_LEVEL: u64 = 5;
+pub const MAX_PAST_EVENTS: usize = 64;
+
+/// A hash of a message, and of its place in a set-aside copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PutBackId(pub [u8; 16]);
+
+/// An account keeps a note of each, for as long as it exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PastEvent {
+    PutBack(PutBackId),
+    /// Mail has expired from that folder.
+    Expiry(FolderId),
 }
 
 /// All of a message that can change. Servers do correct their dates.
@@ -154,7 +175,9 @@ impl Step {
             }
             Self::Hide { uids, .. } => (uids.len(), 0),
             Self::Unhide(ids) | Self::DestroyHidden(ids) => (ids.len(), 0),
-            Self::PutBack { message, .. } => (1, message.step_bytes()),
+            Self::PutBack { message, .. } | Self::PutBackAndNote { message, .. } => {
+                (1, message.step_bytes())
+            }
             _ => (0, 0),
         }
     }

@@ -26,7 +26,12 @@ pub(super) fn apply(
     // A transfer brings its source's numbers. What a restore puts back gets new ones.
     let heeds_skips = match change {
         Change::Transfer { step, .. } => {
-            matches!(step, crate::Step::PutBack { .. } | crate::Step::Unhide(_))
+            matches!(
+                step,
+                crate::Step::PutBack { .. }
+                    | crate::Step::PutBackAndNote { .. }
+                    | crate::Step::Unhide(_)
+            )
         }
         _ => true,
     };
@@ -269,6 +274,9 @@ pub(super) fn apply(
                 RetentionChange::Expire { folder, sweep } => {
                     let mailbox = open(pages)?;
                     let (folder, uids) = mailbox.expired(pages, folder, *sweep, now)?;
+                    if !uids.is_empty() {
+                        mailbox.note_event(pages, crate::PastEvent::Expiry(folder.id))?;
+                    }
                     return expunge(pages, mailbox, Plan::expunge_present(&folder, uids)?);
                 }
                 RetentionChange::CountTimeServed => {

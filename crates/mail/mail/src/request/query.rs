@@ -196,6 +196,7 @@ pub(crate) fn query(
             Answer::UidHistory(open(pages)?.uid_history(pages, folder, timeline)?)
         }
         Query::IdsGiven => Answer::IdsGiven(open(pages)?.header.ids_given()),
+        Query::PastEvents(asked) => Answer::PastEvents(open(pages)?.noted_events(pages, asked)?),
         Query::StoredIds { folder, uids } => open(pages)?.stored_ids(pages, *folder, uids)?,
         Query::Sizes { folder, uids } => open(pages)?.sizes(pages, *folder, uids)?,
         Query::SaveDates { folder, uids } => open(pages)?.save_dates(pages, *folder, uids)?,

@@ -35,8 +35,10 @@
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
+//! 33, hash of a message              a note that `database put-back` has put it back
 //! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, or a legal hold has kept
 //! 41                                 Arrivals: when mail came into Trash and Junk
+//! 42, folder u32                     a note that mail has expired from it
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -49,7 +51,7 @@ use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
 use crate::schema::records::SPILLED;
 use crate::schema::{StoredId, summaries, tails};
-use crate::{FolderId, ModSeq, SEPARATOR, SendingId, Uid, UploadId};
+use crate::{FolderId, ModSeq, PastEvent, SEPARATOR, SendingId, Uid, UploadId};
 
 pub(crate) const HEADER: &[u8] = &[0];
 const FOLDER: u8 = 2;
@@ -76,8 +78,10 @@ const UIDLS: u8 = 23;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
 const STAND_IN: u8 = 32;
+const PUT_BACK: u8 = 33;
 pub(crate) const HIDDEN: u8 = 40;
 pub(crate) const ARRIVALS: &[u8] = &[41];
+const EXPIRY: u8 = 42;
 /// What the keys of all uploads start with.
 pub(crate) const UPLOADS: &[u8] = &[UPLOAD];
 
@@ -322,6 +326,13 @@ pub(crate) fn stand_ins(timeline: Epoch) -> KeyRange {
 
 pub(crate) fn parse_gone_folder(stand_in_key: &[u8]) -> Result<FolderId> {
     Ok(FolderId(u32::from_be_bytes(tail(stand_in_key)?.1)))
+}
+
+pub(crate) fn past_event(event: PastEvent) -> Key {
+    match event {
+        PastEvent::PutBack(id) => join(&[&[PUT_BACK], &id.0[..]]),
+        PastEvent::Expiry(folder) => of_folder(EXPIRY, folder, &[]),
+    }
 }
 
 pub(crate) fn sending(id: SendingId) -> Key {

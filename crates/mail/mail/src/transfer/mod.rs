@@ -22,7 +22,7 @@ use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task};
 use crate::{
     Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES,
 };
-use crate::{ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+use crate::{ModSeq, PastEvent, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
 pub(crate) enum Outcome {
     Answered(Box<Answer>),
@@ -68,6 +68,11 @@ impl Transfer<'_, '_> {
             Step::PutBack {
                 ref folder,
                 ref message,
+            }
+            | Step::PutBackAndNote {
+                ref folder,
+                ref message,
+                ..
             } => {
                 let tree = self.mailbox.ensure_tree(pages)?;
                 if Past::read(pages, tree)?.restorer != Some(self.id) {
@@ -77,6 +82,9 @@ impl Transfer<'_, '_> {
                 }
                 self.mailbox.shows_closed_folders = false;
                 let answer = self.mailbox.append(pages, folder, message)?;
+                if let Step::PutBackAndNote { id, .. } = *step {
+                    self.mailbox.note_event(pages, PastEvent::PutBack(id))?;
+                }
                 return Ok(Outcome::Answered(answer.into()));
             }
             Step::Add {

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, FolderId, InternalDate, Query, Refusal, Uid, UidSet};
 
-use super::reader::{Inventory, Message, Places, Reader, unexpected};
+use super::reader::{Inventory, Message, Places, Reader, keeps_moving, unexpected};
 use super::{hidden, outbox};
 use crate::ApiError;
 
 pub(super) const SAVE_DATES_LEVEL: u64 = 4;
+const MAX_COMPARISONS: usize = 32;
 
 /// The account as it was, and as it is. Most messages have stayed in their places. Those are only
 /// noted as [`Inventory::shared`], unless one looks like a message that may have to be put back.
@@ -150,7 +151,7 @@ pub(super) async fn find_gone<'i>(
     homes: &BTreeMap<u32, u32>,
 ) -> Result<Vec<&'i Message>, ApiError> {
     let displaced = displaced(then.1, now.1);
-    find_gone_among(displaced, then, now, homes).await
+    find_gone_among(displaced, then, now, homes, |_| ()).await
 }
 
 /// The old messages that are not in their old places.
@@ -159,12 +160,51 @@ pub(super) fn displaced<'i>(old: &'i Inventory, present: &Inventory) -> Vec<&'i 
 }
 
 /// Of equal messages in one folder, the first in `displaced` is the first to count as put back there.
-pub(super) async fn find_gone_among<'i>(
+/// Of the others, the one with the lowest `rank` is the first to count as moved elsewhere.
+pub(super) async fn find_gone_among<'i, R: Ord>(
     displaced: Vec<&'i Message>,
     (then, old): (&mut Reader<'_>, &'i Inventory),
     (now, present): (&mut Reader<'_>, &Inventory),
     homes: &BTreeMap<u32, u32>,
+    rank: impl Fn(&Message) -> R,
 ) -> Result<Vec<&'i Message>, ApiError> {
+    let ranks = BTreeMap::from_iter(displaced.iter().map(|it| (place(it), rank(it))));
+    let (mut gone, mut open, mut relisted) = (Vec::new(), displaced.clone(), None);
+    for _ in 0..MAX_COMPARISONS {
+        let latest = relisted.as_ref().unwrap_or(present);
+        let (found, unsettled) = compare(open, (then, old), (now, latest), homes, &ranks).await?;
+        gone.extend(
+            found
+                .into_iter()
+                .filter(|it| ranks.contains_key(&place(it))),
+        );
+        if unsettled.is_empty() {
+            gone.sort_by_key(|it| place(it));
+            return Ok(gone);
+        }
+        let latest = relisted.insert(now.inventory(present.shared.clone()).await?);
+        latest.reused.clone_from(&present.reused);
+        // One that has only just left its place is not gone, but must not stand for another.
+        open = displaced.clone();
+        open.extend((old.messages.values()).filter(|it| is_in(present, it) && !is_in(latest, it)));
+        open.retain(|it| unsettled.contains(&outline(it)));
+    }
+    Err(keeps_moving())
+}
+
+pub(super) fn place(message: &Message) -> (u32, Uid) {
+    (message.folder.0, message.uid)
+}
+
+/// Those that are gone, and the outlines that must be compared again, since a client has moved such a message.
+async fn compare<'i, R: Ord>(
+    displaced: Vec<&'i Message>,
+    (then, old): (&mut Reader<'_>, &'i Inventory),
+    (now, present): (&mut Reader<'_>, &Inventory),
+    homes: &BTreeMap<u32, u32>,
+    ranks: &BTreeMap<(u32, Uid), R>,
+) -> Result<(Vec<&'i Message>, BTreeSet<(InternalDate, u64)>), ApiError> {
+    let mut unsettled = BTreeSet::new();
     let mut new = BTreeMap::<_, Vec<_>>::new();
     for message in present.messages.values().filter(|it| !is_in(old, it)) {
         new.entry(outline(message)).or_default().push(message);
@@ -177,7 +217,13 @@ pub(super) async fn find_gone_among<'i>(
             continue;
         };
         for alike in std::mem::take(unread) {
-            let key = (alike.date, now.digest(alike).await?);
+            let key = match now.digest(alike).await {
+                Err(ApiError::Refused(Refusal::NoSuchMessage | Refusal::NoSuchFolder)) => {
+                    unsettled.insert(outline(alike));
+                    break;
+                }
+                digest => (alike.date, digest?),
+            };
             *twins
                 .entry(key)
                 .or_default()
@@ -198,12 +244,13 @@ pub(super) async fn find_gone_among<'i>(
             away.push((message, Some(key)));
         }
     }
-    away.sort_by_key(|(it, _)| (it.folder.0, it.uid));
+    away.retain(|(it, _)| !unsettled.contains(&outline(it)));
+    away.sort_by_key(|(it, _)| (ranks.get(&place(it)), place(it)));
     away.retain(|(_, key)| {
         let anywhere = key.and_then(|it| twins.get_mut(&it));
         !claim(anywhere.and_then(|it| it.values_mut().find(|count| **count > 0)))
     });
-    Ok(away.into_iter().map(|it| it.0).collect())
+    Ok((away.into_iter().map(|it| it.0).collect(), unsettled))
 }
 
 /// Takes one, if any is left.

@@ -3,7 +3,7 @@
 //! Its changes are refused once the address has another account, and its messages once a later run
 //! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
 
-use candor_mail::{AccountId, Request, RetentionChange, Step, TransferId};
+use candor_mail::{AccountId, PutBackId, Request, RetentionChange, Step, TransferId};
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
 use candor_protocol::MailService;
 use candor_service::HostService;
@@ -16,6 +16,8 @@ pub(super) struct Fenced {
     run: TransferId,
     /// Its messages go to no folder, but to what the account's legal hold keeps.
     is_for_hold: bool,
+    /// The account notes its message under this id.
+    noted_as: Option<PutBackId>,
 }
 
 impl Fenced {
@@ -28,6 +30,7 @@ impl Fenced {
             service: service.clone(),
             incarnation,
             is_for_hold: false,
+            noted_as: None,
             run: TransferId(getrandom::u64().expect("the system has random numbers")),
         })
     }
@@ -47,6 +50,13 @@ impl Fenced {
     pub fn for_hold(&self) -> Self {
         Self {
             is_for_hold: true,
+            ..self.clone()
+        }
+    }
+
+    pub fn noting(&self, noted_as: Option<PutBackId>) -> Self {
+        Self {
+            noted_as,
             ..self.clone()
         }
     }
@@ -78,7 +88,14 @@ impl MailService for Fenced {
                 }),
                 false => Change::Transfer {
                     transfer: self.run,
-                    step: Step::PutBack { folder, message },
+                    step: match self.noted_as {
+                        Some(id) => Step::PutBackAndNote {
+                            folder,
+                            message,
+                            id,
+                        },
+                        None => Step::PutBack { folder, message },
+                    },
                 },
             });
         }

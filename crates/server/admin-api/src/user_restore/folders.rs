@@ -165,6 +165,11 @@ async fn set_uses(
     }
 }
 
+/// Whether other folders may be restored, after one could not be made for that reason.
+pub(super) fn spares_other_folders(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::OverLimit(_) | Refusal::Invalid(_))
+}
+
 /// Returns false if there is one of that name. What it cannot restore is added to `left_out`.
 pub(super) async fn create_folder(
     service: &Fenced,

@@ -14,7 +14,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -32,7 +32,8 @@ use super::{Admin, ApiError, Shared};
 use comparing::{find_gone, inventories};
 use fenced::Fenced;
 use folders::{
-    create_folder, find_again, homes, spare_from_expiry, those_with_mail_first, uses_of,
+    create_folder, find_again, homes, spare_from_expiry, spares_other_folders,
+    those_with_mail_first, uses_of,
 };
 use reader::{Inventory, Message, Reader};
 
@@ -61,7 +62,7 @@ pub struct UserRestored {
     pub scripts_put_back: Vec<String>,
     pub scripts_left_out: Vec<String>,
     pub folders_created: Vec<String>,
-    /// Each has no mail to put back, and comes with why it was refused.
+    /// Each comes with why it was refused.
     pub folders_left_out: Vec<(String, String)>,
     /// So many of the messages were only in the outbox. They are in INBOX, and are not redirected.
     pub unsent_redirects: u64,
@@ -161,6 +162,14 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                             .push(format!("the empty folder {:?}: {why}", folder.name));
                         (done.folders_left_out).push((folder.name.clone(), why.to_string()));
                     }
+                    Err(ApiError::Refused(why)) if spares_other_folders(&why) => {
+                        let (name, count) = (&folder.name, messages.len());
+                        done.not_restored.push(format!(
+                            "the folder {name:?} and its messages, {count} in all: {why}"
+                        ));
+                        (done.folders_left_out).push((name.clone(), why.to_string()));
+                        continue;
+                    }
                     Ok(true) => {
                         let (gone, name) = ((stand_in_key, folder.id), folder.name.clone());
                         done.folders_created.push(name.clone());
@@ -171,16 +180,25 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                 &folder.name
             }
         };
+        let mut refused = BTreeMap::<String, u64>::new();
         for message in messages {
-            if let Err(refusal) =
-                put_back(&service, &budget, (user, name), &mut then, message).await?
-            {
-                return Err(ApiError::Archive(format!(
-                    "{refusal}. {} messages are back so far; run this again for the rest",
-                    done.messages
-                )));
+            match put_back(&service, &budget, (user, name), &mut then, message).await? {
+                Ok(()) => {
+                    (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes)
+                }
+                Err(why) if spares_other_mail(&why) => {
+                    *refused.entry(why.to_string()).or_default() += 1
+                }
+                Err(why) => {
+                    return Err(ApiError::Archive(format!(
+                        "{why}. {} messages are back so far; run this again for the rest",
+                        done.messages
+                    )));
+                }
             }
-            (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
+        }
+        for (why, count) in refused {
+            (done.not_restored).push(format!("messages of {name:?}, {count} in all: {why}"));
         }
     }
     // An account that has lived on has sent its redirects, and has its hidden mail unless that was to go.
@@ -317,6 +335,14 @@ async fn restore_scripts(
         }
     }
     Ok(())
+}
+
+/// Whether other messages may be saved, after one was refused for that reason.
+fn spares_other_mail(refusal: &Refusal) -> bool {
+    matches!(
+        refusal,
+        Refusal::OverLimit(_) | Refusal::NoSuchFolder | Refusal::OnlyParent
+    )
 }
 
 /// The outer error is for reading the message, and the inner one for saving it.

@@ -20,7 +20,7 @@ pub(crate) enum Reader<'a> {
     Then(&'a mut Archived, &'a Address),
     SetAside(&'a mut OpenCopy, &'a Address),
     #[cfg(test)]
-    Local(&'a mut (dyn FnMut(Query) -> Answer + Send)),
+    Local(&'a mut (dyn FnMut(Query) -> Result<Answer, candor_mail::Refusal> + Send)),
 }
 
 #[derive(Clone)]
@@ -64,6 +64,11 @@ pub(crate) fn unexpected() -> ApiError {
     ApiError::Archive("a database gave an answer that makes no sense".to_owned())
 }
 
+pub(super) fn keeps_moving() -> ApiError {
+    let why = "its mail keeps being moved or deleted, so nothing was put back. Run this again";
+    ApiError::Archive(why.to_owned())
+}
+
 fn listing(folder: FolderId, uids: UidSet) -> Query {
     Query::Messages {
         folder,
@@ -99,7 +104,7 @@ impl Reader<'_> {
                     .answer)
             }
             #[cfg(test)]
-            Self::Local(answer) => Ok(answer(query)),
+            Self::Local(answer) => Ok(answer(query)?),
         }
     }
 
@@ -156,8 +161,7 @@ impl Reader<'_> {
                 });
             }
         }
-        let why = "its mail keeps being moved or deleted, so nothing was put back. Run this again";
-        Err(ApiError::Archive(why.to_owned()))
+        Err(keeps_moving())
     }
 
     pub async fn folders(&mut self) -> Result<(Vec<ListedName>, Vec<Folder>), ApiError> {

@@ -6,8 +6,12 @@
 mod deleted;
 mod open_copy;
 mod parting;
+mod past_events;
 mod settings;
 mod undone;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -18,17 +22,19 @@ use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::comparing::{displaced, find_gone_among, inventories};
+use super::comparing::{displaced, find_gone_among, inventories, place};
 use super::fenced::Fenced;
 use super::folders::{
-    create_folder, find_again, homes, newly_expiring, those_with_mail_first, uses_of,
+    create_folder, find_again, homes, newly_expiring, spares_other_folders, those_with_mail_first,
+    uses_of,
 };
 use super::reader::{Message, Reader, unexpected};
-use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
+use super::{ONE_AT_A_TIME, hidden, outbox, put_back, spares_other_mail};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
 use deleted::Verdict;
 use parting::Parting;
+use past_events::{folders_with_expiry, put_back_notes};
 use undone::Sides;
 
 pub(crate) use open_copy::OpenCopy;
@@ -114,7 +120,7 @@ impl AccountReport {
         false
     }
 
-    /// A message that cannot be read must not hold back the others.
+    /// A message that cannot be read, or that its folder refuses, must not hold back the others.
     async fn count(
         &mut self,
         order: &PutBack,
@@ -123,6 +129,10 @@ impl AccountReport {
     ) -> Result<(), Refusal> {
         if !order.dry_run {
             match put_back.await {
+                Ok(Err(why)) if spares_other_mail(&why) => {
+                    self.problem.get_or_insert(why.to_string());
+                    return Ok(());
+                }
                 Ok(saved) => saved?,
                 Err(error) => {
                     self.failed += 1;
@@ -278,22 +288,38 @@ async fn put_back_account(
     };
     let homes = homes(&old, &present, as_it_is_now);
     let mut missing = displaced(&old, &present);
+    let with_expiry = folders_with_expiry(&mut now, &present).await?;
     let sides = Sides {
         old: &old,
         present: &present,
         parting: &parting,
         homes: &homes,
+        with_expiry: &with_expiry,
     };
-    let verdicts = match order.with_deleted || is_made_anew {
-        true => None,
-        false => Some(deleted::judge(&mut then, &sides, &missing).await?),
+    let mut verdicts = match order.with_deleted || is_made_anew {
+        true => BTreeMap::from_iter(missing.iter().map(|it| (place(it), Verdict::Lost))),
+        false => deleted::judge(&mut then, &sides, &missing).await?,
     };
-    let verdict =
-        |it: &Message| (verdicts.as_ref()).map_or(Verdict::Lost, |all| all[&(it.folder.0, it.uid)]);
+    let mut wanted = missing.clone();
+    wanted.retain(|it| verdicts[&place(it)] != Verdict::Deleted);
+    let notes = put_back_notes(&mut then, &mut now, &wanted).await?;
+    let notes = BTreeMap::from_iter(wanted.iter().map(|it| place(it)).zip(notes));
+    let note = |it: &Message| notes.get(&place(it)).cloned().unwrap_or_default();
+    wanted.retain(|it| note(it).is_saved);
+    verdicts.extend(deleted::judge_returned(&sides, &wanted));
+    let verdict = |it: &Message| verdicts[&place(it)];
     // What an earlier run has put back must not stand for a message that it left out.
-    missing.sort_by_key(|it| verdict(it));
-    let mut gone =
-        find_gone_among(missing, (&mut then, &old), (&mut now, &present), &homes).await?;
+    missing.sort_by_key(|it| (!note(it).is_saved, verdict(it)));
+    // Only a message that the database has had can have been moved there.
+    let rank = |it: &Message| Reverse((note(it).is_saved, verdict(it)));
+    let mut gone = find_gone_among(
+        missing,
+        (&mut then, &old),
+        (&mut now, &present),
+        &homes,
+        rank,
+    )
+    .await?;
     gone.retain(|it| report.takes(order, verdict(it)));
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
@@ -303,11 +329,20 @@ async fn put_back_account(
             .is_some_and(|it| it.name != folder.name || parting.was_common(it.id) != Some(false));
         if !messages.is_empty() && !order.dry_run && !is_old {
             let uses = uses_of(folder, &old, &present, is_made_anew);
-            create_folder(&service, user, folder, uses, &old, &mut report.differences).await?;
+            match create_folder(&service, user, folder, uses, &old, &mut report.differences).await {
+                Err(ApiError::Refused(why)) if spares_other_folders(&why) => {
+                    (report.problem).get_or_insert(format!("the folder {:?}: {why}", folder.name));
+                    continue;
+                }
+                created => _ = created?,
+            }
         }
-        let place = (user, as_it_is_now(folder).unwrap_or(folder).name.as_str());
+        let target = (user, as_it_is_now(folder).unwrap_or(folder).name.as_str());
         for message in messages {
-            let saving = put_back(&service, &budget, place, &mut then, message);
+            let saving = async {
+                let service = note(message).service(&service)?;
+                put_back(&service, &budget, target, &mut then, message).await
+            };
             report.count(order, message, saving).await?;
         }
     }
@@ -329,12 +364,12 @@ async fn put_back_account(
             AccountPart::Subscriptions => {}
             AccountPart::Folders if is_made_anew => {}
             AccountPart::Folders => {
-                let (old, present, parting, homes) = (&old, &present, &parting, &homes);
                 let sides = Sides {
-                    old,
-                    present,
-                    parting,
-                    homes,
+                    old: &old,
+                    present: &present,
+                    parting: &parting,
+                    homes: &homes,
+                    with_expiry: &with_expiry,
                 };
                 // What only a comparison needs must not keep mail out.
                 match sides.undone((&mut then, &mut now), &gone).await {
@@ -349,9 +384,18 @@ async fn put_back_account(
                 }));
             }
             AccountPart::Outbox => {
-                for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-                    let saving = put_back(&service, &budget, (user, INBOX), &mut then, &message);
-                    report.count(order, &message, saving).await?;
+                let unsent = outbox::find_gone(&mut then, (&mut now, &present)).await?;
+                let unsent = Vec::from_iter(&unsent);
+                let notes = put_back_notes(&mut then, &mut now, &unsent).await?;
+                for (message, note) in unsent.into_iter().zip(notes) {
+                    if note.is_saved && !report.takes(order, Verdict::Deleted) {
+                        continue;
+                    }
+                    let saving = async {
+                        let service = note.service(&service)?;
+                        put_back(&service, &budget, (user, INBOX), &mut then, message).await
+                    };
+                    report.count(order, message, saving).await?;
                 }
             }
             // They go by UIDs, and what is put back gets new ones.

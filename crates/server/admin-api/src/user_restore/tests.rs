@@ -158,13 +158,17 @@ impl Mailbox {
     }
 
     fn ask(&self, operation: Operation) -> Answer {
+        self.try_to_ask(operation).unwrap()
+    }
+
+    fn try_to_ask(&self, operation: Operation) -> Result<Answer, Refusal> {
         let request = Request {
             account: Self::address(),
             incarnation: None,
             operation,
             watch: None,
         };
-        self.0.call(request).unwrap().answer
+        Ok(self.0.call(request)?.answer)
     }
 
     fn change(&self, change: Change) {
@@ -204,7 +208,7 @@ async fn a_message_that_is_moved_while_the_account_is_listed_is_found() {
         {
             mailbox.copy(from, to, true);
         }
-        mailbox.query(query)
+        Ok(mailbox.query(query))
     };
     let found = Reader::Local(&mut answer)
         .inventory(Places::new())
@@ -222,7 +226,7 @@ async fn a_message_that_is_moved_after_its_folder_was_listed_counts_once() {
         if matches!(answer, Answer::Messages { .. }) && !std::mem::replace(&mut is_moved, true) {
             mailbox.copy(INBOX, "A", true);
         }
-        answer
+        Ok(answer)
     };
     let found = Reader::Local(&mut answer)
         .inventory(Places::new())
@@ -241,7 +245,7 @@ async fn of_two_copies_that_one_is_gone_which_an_earlier_run_did_not_put_back() 
             now.copy(folder, INBOX, true);
         }
         now.copy(INBOX, put_back, true);
-        let (mut ask_then, mut ask_now) = (|it| then.query(it), |it| now.query(it));
+        let (mut ask_then, mut ask_now) = (|it| Ok(then.query(it)), |it| Ok(now.query(it)));
         let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
         let (mut old, present) = (
             past.inventory(Places::new()).await.unwrap(),
@@ -258,4 +262,25 @@ async fn of_two_copies_that_one_is_gone_which_an_earlier_run_did_not_put_back() 
                 .eq([then.id(gone)])
         );
     }
+}
+
+#[tokio::test]
+async fn a_message_that_is_moved_just_before_it_is_compared_is_found_again() {
+    let [then, now] = [(); 2].map(|()| Mailbox::new(&["A", "B", "C", "Lost"]));
+    then.copy(INBOX, "Lost", false);
+    now.copy(INBOX, "A", true);
+    let mut moves = vec![("B", "C"), ("A", "B")];
+    let mut ask_now = |query: Query| {
+        if let Some((from, to)) = moves.pop_if(|_| matches!(query, Query::Content { .. })) {
+            now.copy(from, to, true);
+        }
+        now.try_to_ask(Operation::Query(query))
+    };
+    let mut ask_then = |it| Ok(then.query(it));
+    let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
+    let (old, present) = inventories(&mut past, &mut live, false).await.unwrap();
+    let homes = BTreeMap::from_iter(old.folders.iter().map(|it| (it.id.0, it.id.0)));
+    let gone = find_gone((&mut past, &old), (&mut live, &present), &homes).await;
+    assert!((gone.unwrap().iter().map(|it| it.folder)).eq([then.id("Lost")]));
+    assert!(moves.is_empty());
 }

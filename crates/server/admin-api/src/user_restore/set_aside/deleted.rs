@@ -2,7 +2,7 @@
 //!
 //! | the message | verdict |
 //! |---|---|
-//! | is in a place that both sides had | deleted, but undecided if that folder may have been Trash or Junk in the database, and is not in the copy |
+//! | was put back before, or is in a place that both sides had | deleted, but undecided if that folder may have been Trash or Junk in the database, and is not in the copy |
 //! | has no record to tell when it was stored | undecided |
 //! | was stored after the parting | lost |
 //! | cannot have been in a place that the database has emptied, other than Trash or Junk | lost: it was copied, or saved from there |
@@ -15,10 +15,11 @@ use candor_mail::{Answer, FolderId, IdsGiven, Query, Uid, Uses, can_expire};
 
 use super::undone::Sides;
 use crate::ApiError;
-use crate::user_restore::comparing::outline;
+use crate::user_restore::comparing::{outline, place};
 use crate::user_restore::folders::expiring;
 use crate::user_restore::reader::{Inventory, Message, Places, Reader, unexpected};
 
+/// In rising order of the evidence that the database has had the message.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
     Lost,
@@ -81,6 +82,22 @@ pub(super) async fn judge(
         .iter()
         .map(|it| ((it.folder.0, it.uid), verdict(it)))
         .collect())
+}
+
+/// Of messages that an earlier run has put back, by folder and UID.
+pub(super) fn judge_returned(
+    sides: &Sides<'_>,
+    returned: &[&Message],
+) -> BTreeMap<(u32, Uid), Verdict> {
+    let (expired_then, maybe_expired) = (expiring(sides.old), may_have_expired(sides));
+    let verdict = |folder| {
+        let is_safe = (sides.homes.get(folder)).is_some_and(|it| !maybe_expired.contains(it));
+        match is_safe || expired_then.contains_key(folder) {
+            true => Verdict::Deleted,
+            false => Verdict::Undecided,
+        }
+    };
+    BTreeMap::from_iter(returned.iter().map(|it| (place(it), verdict(&it.folder.0))))
 }
 
 /// For each of `messages` that was stored before the parting, in how many places the copy has it.
@@ -176,6 +193,7 @@ async fn may_both_have_emptied_a_place(then: &mut Reader<'_>, sides: &Sides<'_>,
 fn may_have_expired(sides: &Sides<'_>) -> BTreeSet<u32> {
     let mut ids = &folder_ids(sides.old) - &folder_ids(sides.present);
     ids.extend(expiring(sides.present).into_keys());
+    ids.extend(sides.with_expiry);
     let all = sides.old.folders.iter().chain(&sides.present.folders);
     let named_so = all.filter(|it| can_expire(Uses::usual_for(&it.name)));
     ids.extend(named_so.map(|it| it.id.0));

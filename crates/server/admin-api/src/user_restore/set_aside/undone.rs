@@ -17,6 +17,8 @@ pub(super) struct Sides<'s> {
     pub parting: &'s Parting,
     /// The present id of each old folder that has one.
     pub homes: &'s BTreeMap<u32, u32>,
+    /// The present folders from which mail has expired, whatever their uses are now.
+    pub with_expiry: &'s BTreeSet<u32>,
 }
 
 impl Sides<'_> {
