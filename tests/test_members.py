@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 import tomllib
+import unittest
 from pathlib import Path
 
 from harness import mail
@@ -174,6 +175,31 @@ class WipedCoordinator(Moves, ClusterCase):
         self.assertNotEqual(self.add(self.active()), used)
 
 
+class ForgottenOrders(Fleet, Moves, ClusterCase):
+    uses_etcd = True
+
+    def test_a_drain_is_shown_before_the_nodes_have_put_it_back_into_etcd(self):
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (leaving,), asked = self.strangers(), self.active()
+        [(key, before)] = [it for it in self.etcd.contents().items() if it[0].endswith("/nodes/orders")]
+        self.succeed("node drain", leaving.id, "--wait")
+        members = asked.data / "members"
+        wait_until(lambda: members.exists() and f'"drain_changes":{{"{leaving.id}"' in members.read_text(), "the file")
+        for node in self.cluster.nodes:
+            node.pause()
+        self.etcd.ask("put", key, before)
+        self.etcd.fill_up()
+        for node in self.cluster.nodes:
+            node.resume()
+
+        def fleet():
+            code, body = asked.http("GET", "/v1/fleet", f"Bearer {asked.token}")
+            return code == 200 and json.loads(body)
+
+        nodes = wait_until(fleet, "an answer")["nodes"]
+        self.assertEqual([it["id"] for it in nodes if it["draining"]], [leaving.id])
+
+
 class MissedRemoval(Fleet, Moves, ClusterCase):
     uses_etcd = True
 
@@ -209,6 +235,15 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         for _ in range(30):
             self.assertNotIn(self.removed.id, linked(self.away))
             self.assertNotIn(self.away.id, linked(self.removed))
+            time.sleep(0.1)
+
+    # Known issue: nothing that it can reach knows of the removal.
+    @unittest.expectedFailure
+    def test_a_node_that_missed_a_removal_gives_the_removed_node_no_link(self):
+        self.start_both_alone()
+        wait_until(self.away.answers, "its admin port")
+        for _ in range(1200):
+            self.assertNotIn(self.removed.id, linked(self.away))
             time.sleep(0.1)
 
     def test_a_node_that_stays_away_is_given_up_by_removing_it_too(self):

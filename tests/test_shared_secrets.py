@@ -1,13 +1,15 @@
 """Removing a node whose config has a secret that the others have too."""
 
+import contextlib
 import json
 import re
 import tomllib
 import unittest
 from pathlib import Path
 
+from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import candor
+from harness.cluster import PASSWORD, Cluster, address, candor
 from harness.fleet import Fleet
 from harness.system import is_running, wait_until
 from test_known_issues import happens
@@ -75,6 +77,14 @@ class SharedSecrets(RemovalCase):
         wait_until(lambda: opens(self.staying[0], new), "the emptied node to hear from the others")
         assert_only_the_new_one_opens()
 
+    def test_a_repeated_removal_says_that_its_own_token_opens_nothing(self):
+        old = self.leaving.token
+        self.restart_all(lambda text: re.sub(r"(?ms)^admin_token = .*?^\]$", f'admin_token = "{old}"', text))
+        self.assert_refused_for("admin_token")
+        runs = [self.succeed("node remove", self.leaving.id, "--accept-shared-secrets") for _ in range(2)]
+        self.assertEqual([opens(self.staying[0], re.search("[0-9a-f]{48}", it)[0]) for it in runs], [True, False])
+        self.assertEqual(["does not take that token" in it for it in runs], [False, True])
+
     def test_a_node_that_could_pass_for_another_is_not_removed(self):
         self.restart_all(without_link_keys)
         self.assert_refused_for("link_key")
@@ -101,6 +111,22 @@ class RemovedHost(RemovalCase):
         for node in self.staying:
             self.assertEqual([it["name"] for it in node.admin("GET", "/v1/tokens")["tokens"]], ["anna"])
             self.assertFalse(opens(node, token))
+
+    def test_a_migration_puts_the_mail_under_a_storage_secret_that_it_never_knew(self):
+        old, user = self.staying[0], address(0)
+        with contextlib.closing(old.lmtp()) as lmtp:
+            lmtp.deliver(user, mail.message("kept"))
+        (self.folder / "second").mkdir()
+        second = Cluster(self.folder / "second", databases=1, users=1)
+        self.addCleanup(second.destroy)
+        second.start()
+        done = second.command("migrate", user, "--from", f"imap://{old.entry['imap']}", "--source-password", PASSWORD)
+        self.assertEqual(done.returncode, 0, done)
+        new = second.living()
+        self.assertNotEqual(secrets_of(new)["storage_secret"], secrets_of(self.leaving)["storage_secret"])
+        with contextlib.closing(old.imap(user)) as before, contextlib.closing(new.imap(user)) as after:
+            self.assertEqual(after.status("INBOX")["UIDVALIDITY"], before.status("INBOX")["UIDVALIDITY"])
+            self.assertEqual(after.bodies(), before.bodies())
 
     # Known issue: it can stop the mail until the operator revokes its key in etcd.
     @unittest.expectedFailure

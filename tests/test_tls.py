@@ -313,6 +313,42 @@ class Init(TlsCase):
         wait_until(lambda: self.is_healthy(self.nodes[1]), "new links")
         self.assert_mail_flows(*self.nodes[:2], "replaced")
 
+    def test_a_new_authority_for_etcds_clients_ends_an_old_key_while_mail_flows(self):
+        server, old, new = (self.other_authority(it) / "node1-tls" for it in ("server", "old", "new"))
+        etcd, trusted = Etcd(self.folder), self.folder / "trusted.pem"
+        etcd.url = etcd.url.replace("http:", "https:")
+        self.addCleanup(etcd.kill)
+
+        def opens_etcd(keys):
+            context = tls.trusting(server / "ca.pem")
+            context.load_cert_chain(keys / "mail.pem", keys / "mail.key")
+            with contextlib.suppress(OSError):
+                return tls.request(etcd.url.removeprefix("https://"), "GET", "/health", "", tls.connector(context))[0] == 200
+
+        def restart_etcd(*clients):
+            etcd.kill()
+            trusted.write_text("".join((it / "ca.pem").read_text() for it in clients))
+            own = ("--cert-file", server / "node.pem", "--key-file", server / "node.key")
+            etcd.launch(*own, "--client-cert-auth", "--trusted-ca-file", trusted)
+            wait_until(lambda: all(map(opens_etcd, clients)), "etcd to start")
+
+        used = shutil.copytree(old, self.folder / "used")
+        restart_etcd(old)
+        self.initialise(
+            *("--etcd", etcd.url, "--etcd-ca", server / "ca.pem"),
+            *("--etcd-certificate", used / "mail.pem", "--etcd-key", used / "mail.key"),
+        )
+        self.start_nodes()
+        restart_etcd(old, new)
+        shutil.copytree(new, used, dirs_exist_ok=True)
+        restart_etcd(new)
+        self.assertFalse(opens_etcd(old))
+        self.assert_mail_flows(*self.nodes[:2], "meanwhile")
+        for node in self.nodes:
+            wait_until(lambda it=node: candor("fleet", "--config", it.entry["config"]).returncode == 0, "etcd's answer", 60)
+        self.nodes[0].kill()
+        self.assert_mail_flows(*self.nodes[1:], "after a failover")
+
     def test_etcd_that_demands_certificates_is_verified_and_shown_one(self):
         right, wrong = self.other_authority("right"), self.other_authority("wrong")
         etcd = Etcd(self.folder)

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** The tester's proof passes. It depends on a race, so the suite has no test of its own.
+**Tests.** `test_a_drain_is_shown_before_the_nodes_have_put_it_back_into_etcd`. A full etcd keeps the nodes from winning the race.

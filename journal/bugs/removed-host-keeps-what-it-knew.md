@@ -16,6 +16,15 @@ A token counts if a node has it in its data folder, or hears it from a peer over
 
 **Test.** `test_a_token_that_only_etcd_lists_opens_nothing`.
 
+## What an operator can change
+
+| attempt | outcome |
+|---|---|
+| A new authority for etcd's clients | It works with no restart of a node, and etcd then refuses the old key: `test_a_new_authority_for_etcds_clients_ends_an_old_key_while_mail_flows` |
+| A migration into a new cluster | It works, and keeps UIDs: `test_a_migration_puts_the_mail_under_a_storage_secret_that_it_never_knew` |
+
+[tls.md](../../docs/operating/tls.md#if-a-removed-host-cannot-be-wiped) has the steps.
+
 ## What is left
 
 The key for etcd can stop the mail, and no check of ours can prevent that: etcd lets its holder delete every record. Only etcd's operator can revoke it.

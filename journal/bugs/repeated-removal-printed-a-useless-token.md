@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None yet.
+**Tests.** `test_a_repeated_removal_says_that_its_own_token_opens_nothing`.
