@@ -59,6 +59,16 @@ fn a_seed_always_gives_the_same_run() {
     assert_ne!(runs[0].trace, runs[1].trace);
 }
 
+/// These runs have a large ring and a slow clock, so the second pass of zeros ends late.
+#[test]
+fn a_cluster_goes_quiet_once_its_old_log_is_zeroed_twice() {
+    for seed in [2027406352, 2027412388, 2027414345] {
+        if let Err(failure) = SIMULATION.run(seed) {
+            panic!("{failure}");
+        }
+    }
+}
+
 /// Some seed must fail with a message that starts with `kind`, and pass when nothing is broken.
 fn assert_caught(sabotage: Sabotage, prepare: fn(&mut Cluster), kind: &str) {
     for seed in 0..SEEDS {

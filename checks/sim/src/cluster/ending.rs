@@ -21,6 +21,8 @@ const STRAGGLERS: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Leases end on whole seconds, and the active looks at them only now and then.
 const LEASE_SLACK: Duration = Duration::from_secs(3);
+/// After its last zeros, a copy makes one more checkpoint to save how far it has got.
+const ZEROING_SAVED_WITHIN: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A return that began just before the preference changed has happened by then.
 const RETURN_SHOWS_WITHIN: Duration = Duration::from_secs(2);
@@ -342,10 +344,14 @@ impl Cluster {
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
-        self.run_for(self.swarm.zeroing_time().mul_f64(1.25));
+        let zeroing_time = self.swarm.zeroing_time().mul_f64(1.25);
+        self.run_for(zeroing_time);
+        // Old log is zeroed twice. If the second pass ends late, quiet must follow it at once.
+        let second_pass_deadline = self.now + zeroing_time;
+        let zeroed = |it: &Self| NODES.map(|node| it.replica(node).store().zeroed_twice_before());
         // The active takes one tick when the leases have ended, even if there is no upload.
         // That may cut the only quiet stretch in two, and then the rest must follow it.
-        let deadline = self.now + RECOVERY_TIMEOUT;
+        let mut deadline = self.now + RECOVERY_TIMEOUT;
         while self.now <= self.stirred_at + STRAGGLERS {
             let is_lone = self.stirred_at < deadline
                 && (self.stirred_before_lease_tick).is_some_and(|at| at + STRAGGLERS < deadline);
@@ -354,7 +360,11 @@ impl Cluster {
                 "hang: never quiet {}",
                 self.describe()
             );
+            let zeroed_before = zeroed(self);
             self.run_for(LOOK_EVERY);
+            if zeroed(self) != zeroed_before && self.now < second_pass_deadline {
+                deadline = deadline.max(self.now + ZEROING_SAVED_WITHIN + STRAGGLERS);
+            }
         }
         let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
         assert!(

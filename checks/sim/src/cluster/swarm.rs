@@ -212,7 +212,7 @@ impl Swarm {
         self
     }
 
-    /// How long the last log takes to grow old, and a whole ring to be zeroed, if a run lasts that long.
+    /// How long the last log takes to grow old, and a whole ring to be zeroed once, if a run lasts that long.
     pub fn zeroing_time(&self) -> Duration {
         const BYTES_A_SECOND: u64 = 1 << 20;
         match self.config.old_log_after == SHORT_LOG_LIFE {

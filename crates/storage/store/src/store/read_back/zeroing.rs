@@ -148,6 +148,11 @@ impl Store {
         self.read_back.old_log().old_before > Position(0)
     }
 
+    /// How far the second pass over the old log has got.
+    pub fn zeroed_twice_before(&self) -> Position {
+        self.read_back.old_log().zeroed_twice_before
+    }
+
     /// It works back from as far as a tail can reach, since the log's end may be moving on.
     fn zero_beyond_end(&mut self) {
         let (config, end) = (self.config, self.end().position);
