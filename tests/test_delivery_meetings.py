@@ -167,6 +167,14 @@ class Deliveries(test_sieve.SieveCase):
         self.order("user quota", USER, "100KB")
         self.assertEqual((self.replies([USER], letter(1, 200_000)), len(self.relay.taken)), ([250], 2))
 
+    def test_the_site_redirects_no_mail_that_bounces_after_the_accounts_script(self):
+        self.begin("keep;", site='redirect :copy "journal@away.test";')
+        self.order("user quota", USER, "100KB")
+        for number, script in enumerate(["keep;", 'fileinto "INBOX";']):
+            self.install(script)
+            self.assertEqual((self.replies([USER], letter(number, 200_000)), self.relay.taken), ([552], []))
+        self.assertEqual((self.replies([USER], letter(2)), len(self.relay.taken)), ([250], 1))
+
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
         spellings = ["eva@müller.test", "eva@xn--mller-kva.test"]

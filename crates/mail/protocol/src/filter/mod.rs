@@ -153,6 +153,14 @@ impl Filtering {
         // A script with `duplicate` needs the time.
         let was_delivered_before =
             unix_seconds > 0 && self.start_of(content).was_delivered_before();
+        let duplicates_of = |script: &Held| {
+            Duplicates::new(
+                script.is_of_site(),
+                &self.recipient,
+                was_delivered_before,
+                unix_seconds,
+            )
+        };
         let mut tracked = Vec::new();
         // By a later `fileinto` of the same folder, whose flags then count.
         let mut is_keep_outdone = false;
@@ -160,12 +168,7 @@ impl Filtering {
             let Some(flags) = keep.clone() else {
                 break;
             };
-            let mut duplicates = Duplicates::new(
-                script.is_of_site(),
-                &self.recipient,
-                was_delivered_before,
-                unix_seconds,
-            );
+            let mut duplicates = duplicates_of(script);
             let result = self
                 .settle(
                     (service, settings),
@@ -212,8 +215,20 @@ impl Filtering {
                     filtering: &self,
                     content,
                 };
-                // An earlier script's `keep` only hands the message on.
-                let is_kept = outcome.keep.is_some() && place + 1 == self.scripts.len();
+                let is_kept = match (&outcome.keep, self.scripts.get(place + 1)) {
+                    // An earlier script's `keep` only hands the message on, so the next decides whether it bounces.
+                    (Some(flags), Some(next)) if sender.sends_without_room(&outcome).await => {
+                        let facts = Facts {
+                            flags: flags.clone(),
+                            ..facts.clone()
+                        };
+                        let duplicates = &mut duplicates_of(next);
+                        let trial =
+                            self.settle((service, settings), next, content, facts, duplicates);
+                        saves(Box::pin(trial).await?)
+                    }
+                    (keep, next) => keep.is_some() && next.is_none(),
+                };
                 let is_saved = is_kept || !filings.is_empty() || !outcome.filings.is_empty();
                 let unsent = sender.send(&outcome, is_saved).await?;
                 redirects.extend(unsent.for_now);
@@ -372,6 +387,13 @@ impl Filtering {
         }
         Ok(result)
     }
+}
+
+/// Whether the last script's run leaves the message in some folder.
+fn saves(run: Option<Result<Outcome, Error>>) -> bool {
+    run.and_then(Result::ok).is_none_or(|it| {
+        it.rejection.is_none() && (it.keep.is_some() || it.has_loop || !it.filings.is_empty())
+    })
 }
 
 fn flags_named(names: Vec<String>) -> Flags {

@@ -53,12 +53,16 @@ pub(super) fn id_of(parts: [&[u8]; 3]) -> SendingId {
     SendingId(short(blake3::hash(&parts.join(&0))))
 }
 
+fn sends(outcome: &Outcome) -> bool {
+    !outcome.redirects.is_empty() || outcome.response.is_some()
+}
+
 impl<S: MailService> Sender<'_, S> {
     /// `is_saved` says whether some folder is sure to be asked to take the message.
     pub async fn send(&self, outcome: &Outcome, is_saved: bool) -> Result<Unsent, Refusal> {
         let (filtering, kept) = (self.filtering, &self.content.kept[..]);
         let mut unsent = Unsent::default();
-        if outcome.redirects.is_empty() && outcome.response.is_none() {
+        if !sends(outcome) {
             return Ok(unsent);
         }
         if is_saved {
@@ -107,6 +111,11 @@ impl<S: MailService> Sender<'_, S> {
             self.respond(response, now).await?;
         }
         Ok(unsent)
+    }
+
+    /// Whether the script sends something for a message that does not fit the quota.
+    pub async fn sends_without_room(&self, outcome: &Outcome) -> bool {
+        sends(outcome) && matches!(self.require_room().await, Err(Refusal::OverQuota))
     }
 
     /// Nothing is sent for a message that is about to bounce. Its sender may have declared no size.
