@@ -94,6 +94,31 @@ class TwoSources(AccountSteps, ClusterCase):
         self.assertEqual(self.validity(ANN), VALIDITY)
 
     @unittest.expectedFailure
+    def test_a_rehearsal_leaves_sixty_folders_their_values(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        values = {f"F{number}": VALIDITY + number for number in range(1, 61)}
+        root = self.folder / "many"
+        source = maildir(root, VALIDITY, "in INBOX")
+        for name, value in values.items():
+            maildir(root / f".{name}", value, f"in {name}")
+        for _ in range(2):
+            self.migrate_afresh(source)
+        session = self.cluster.living().imap(ANN)
+        self.assertEqual({it: session.status(it, "UIDVALIDITY")["UIDVALIDITY"] for it in values}, values)
+
+    def test_a_folder_that_was_renamed_and_deleted_keeps_its_value_for_the_same_source(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        for number, folder in enumerate(("Draft plans", "Plans")):
+            source = self.source(str(number), {1: 10}, 2, f".{folder}")
+            (self.folder / f"{number}/dovecot-uidlist").write_text(f"3 V{VALIDITY - 1} N1\n")
+            self.order("migrate", ANN, "--from", source)
+            session = self.cluster.living().imap(ANN)
+            if folder != "Plans":
+                session.ok(f'RENAME "{folder}" Plans')
+            self.assertEqual(session.status("Plans", "UIDVALIDITY")["UIDVALIDITY"], VALIDITY)
+            session.ok("DELETE Plans")
+            session.close()
+
     def test_a_folder_that_was_renamed_and_deleted_leaves_its_value_to_no_other_source(self) -> None:
         self.start(databases=1, users=1).wait_healthy()
         shown = []

@@ -20,7 +20,8 @@ A value is kept only with a reason: the message under the highest UID is the sam
 That costs a rehearsed migration the option, if a folder's newest message has gone at the source since, or the account has over 48 folders with mail.
 The hash now covers a message's first 4 KiB too, which have the trace of its delivery.
 
-**Still open.** The tester of this fix renamed a migrated folder, deleted it, and filled its new name from another source with the same value. The value is kept, since the account's own sample
-has the old name. No fix has been tried. `test_a_folder_that_was_renamed_and_deleted_leaves_its_value_to_no_other_source` is expected to fail.
+**The third fix.** The tester of the second renamed a migrated folder, deleted it, and filled its new name from another source with the same value. The value was kept, since the account's own sample
+had the old name. Now a renamed folder leaves a copy of its sample under each name that it gives up. If there is no room, or several folders share the value, the account notes that it lacks a sample.
+Folders without one then get a fresh value when they are filled afresh.
 
 **Tests.** `test_migrating_again`.

@@ -101,6 +101,12 @@ impl Past {
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
         }
+        if let Some(origin) = folder.origin
+            && origin.is_renamed
+            && origin.renumbered_from().is_none()
+        {
+            self.spent.extend_sample_to(name, origin.source_validity());
+        }
         self.vacated.note(pages, mailbox, name, folder)
     }
 

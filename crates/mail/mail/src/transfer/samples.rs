@@ -44,6 +44,23 @@ impl Spent {
             self.samples.push(*new);
         }
     }
+
+    /// A renamed folder has shown its mail under `name` too, but its sample has the name that it was filled under.
+    pub(super) fn extend_sample_to(&mut self, name: &str, validity: UidValidity) {
+        let name = hash_of_name(name);
+        let same = Vec::from_iter(self.samples.iter().filter(|it| it.validity == validity));
+        let Some(&&own) = same
+            .first()
+            .filter(|_| same.iter().all(|it| it.name != name))
+        else {
+            return;
+        };
+        let is_certain = (same.iter()).all(|it| (it.first, it.last) == (own.first, own.last));
+        match is_certain && self.samples.len() < MAX_SAMPLES {
+            true => self.samples.push(SourceSample { name, ..own }),
+            false => self.lacks_samples = true,
+        }
+    }
 }
 
 impl SourceSample {
