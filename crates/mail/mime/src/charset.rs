@@ -19,6 +19,7 @@ impl Charset {
     pub const UTF_8: Self = Self(UTF_8);
 
     pub fn named(name: &[u8]) -> Option<Self> {
+        let name = usual_name(name);
         // Text that claims to be ASCII and is not, is most often UTF-8.
         if name.eq_ignore_ascii_case(b"us-ascii") {
             return Some(Self::UTF_8);
@@ -34,7 +35,8 @@ impl Charset {
 
 /// Some mail has names that the decoders know only in another form.
 pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
-    const NAMES: [(&[u8], &[u8]); 12] = [
+    const NAMES: [(&[u8], &[u8]); 15] = [
+        (b"ascii", b"us-ascii"),
         (b"big-5", b"big5"),
         (b"cp874", b"windows-874"),
         (b"cp932", b"shift_jis"),
@@ -44,9 +46,11 @@ pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
         (b"euc-cn", b"gbk"),
         (b"eucjp", b"euc-jp"),
         (b"euckr", b"euc-kr"),
+        (b"koi8r", b"koi8-r"),
         (b"latin9", b"iso-8859-15"),
         (b"tis620", b"tis-620"),
         (b"uhc", b"euc-kr"),
+        (b"ujis", b"euc-jp"),
     ];
     let found = NAMES.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));
     found.map_or(name, |(_, usual)| usual)

@@ -287,3 +287,18 @@ fn an_iota_subscript_folds_alike_before_and_after_an_accent() {
         candor_mime::fold("\u{1ff4}")
     );
 }
+
+#[test]
+fn mail_and_search_strings_know_a_charset_by_its_other_names() {
+    let cases: [(&[u8], &[u8], &str); 4] = [
+        (b"ASCII", "é".as_bytes(), "é"),
+        (b"koi8r", b"\xc4\xc1", "да"),
+        (b"ujis", b"\xa4\xa2", "あ"),
+        (b"cp932", b"\x82\xa0", "あ"),
+    ];
+    for (name, bytes, text) in cases {
+        assert_eq!(TextDecoder::new(name).decode(bytes, true), text);
+        let charset = candor_mime::Charset::named(name).unwrap();
+        assert_eq!(charset.decode(bytes).unwrap(), text);
+    }
+}
