@@ -6,7 +6,6 @@ Testers left these, from reading or from one run. None has been shown to be a bu
 |---|---|
 | The log | A read error in the twin, where the log has a hole, may keep a whole log from opening |
 | etcd | While a node is down for hours, notes of commits may fill an etcd that keeps an hour of history |
-| Long changes | `folder_for_arrival` may count a skip of UIDs as taken, if all nodes restart amid a long COPY |
 | `disk retire --wait` | It gives up at one failed poll, and takes a disk that the status does not list for done |
-| SEARCH | Dovecot knows the charset names `ASCII`, `koi8r` and `ujis`. UTF-16 without a mark is read as little-endian. A very long line of JIS X 0213 loses matches |
+| SEARCH | UTF-16 without a mark is read as little-endian. A very long line of JIS X 0213 loses matches |
 | Not tried | etcd 3.5 and 3.6, an election in etcd beside forgetful disks, a third party with a full disk, and a real Postfix |

@@ -25,6 +25,9 @@ The first migration, and any with a higher value, needs etcd. Each node's first 
 
 **Limits.**
 
-- The mark stops at 3 × 2³⁰, as every count does. A higher bound was considered and not built. With 7 × 2²⁹, by calculation, one such source, a forcing, a growth and a restore would then leave no value for any new account.
+- The mark stops at 3 × 2³⁰, as every count does. A bound of 4,278,190,079 was built, tried on one database, and not kept.
+  Sources with 3.3 and 4.0 billion then rose through three forcings. One with 4.2 billion still fell, since a timeline adds 244 million.
+  But the mark raises every account. With 4.0 billion, the floor after a forcing, a growth's mark and a second forcing was 2³² − 1, which leaves no value for anybody's folders.
+  Each such round takes 244 million, so a bound in between only gives up that room for a part of the range.
   So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
 - A quarantined account is not raised, nor an unused one on a full disk. Refusing its logins would keep its owner from the mail.

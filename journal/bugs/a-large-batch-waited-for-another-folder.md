@@ -14,5 +14,6 @@ If the first ends sooner, the batch takes its place. So recovery, quarantine and
 **Cost.** Two more records while it lasts.
 
 **What is left.** A large batch still waits for a long RENAME, for a change that is still checking its messages against the limits, and if two long changes are under way already.
+`a_large_batch_goes_on_beside_a_long_rename` is expected to fail.
 
 **Tests.** `a_large_batch_goes_on_beside_a_copy_too`, `so_does_a_batch_that_is_a_long_change_itself`, `a_second_change_holds_its_folder_and_its_room_and_outlasts_the_first`.

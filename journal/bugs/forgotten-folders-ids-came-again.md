@@ -20,5 +20,8 @@ Both skips had a ceiling, above which a further step changed nothing.
 **What no design can avoid.** A UIDVALIDITY has 32 bits, and a forgotten history can have used any number of them. If over 128 were, one may come again under the same name.
 A new folder's UIDs then still begin above the forgotten ones. Only a folder that a rename or a migration gives that very value, under that very name, shows old UIDs.
 
+**Tried, and not kept.** A step of 4,096 kept the values apart after 300 forgotten folders. But skips then passed the 524,288 values of a timeline, and a forcing lowered a UIDVALIDITY:
+`four_large_skips_leave_a_folder_below_the_next_timeline` failed. `no_folder_gets_the_validity_of_one_of_very_many_that_were_forgotten` is expected to fail.
+
 **Tests.** `no_folder_gets_the_id_of_one_of_very_many_that_were_forgotten`, `an_account_gets_no_id_of_one_whose_creation_was_forgotten`, `each_step_skips_further_however_many_are_due`,
 `an_account_that_takes_a_name_does_not_get_the_values_of_a_forgotten_rename`.

@@ -89,6 +89,32 @@ fn mail_that_comes_beside_a_copy_gets_later_numbers_also_across_skips() {
 }
 
 #[test]
+fn mail_skips_uids_after_a_restart_at_any_step_of_a_copy() {
+    for (to, removes) in [("Copies", false), ("Copies", true), (INBOX, false)] {
+        for steps in 0.. {
+            let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+            lone.fill(inbox, 4);
+            lone.must(ANN, create_folder("Copies"));
+            let after_copies = lone.open(ANN, to).folder.uid_next.0 + 4;
+            lone.stride = Stride::SHORTEST;
+            begin(&mut lone, copy(inbox, set(EVERY), to, removes));
+            lone.skips += 1;
+            let is_done = (0..steps).any(|_| lone.resume(ANN) == Progress::Done);
+            let (folder, message) = (to.into(), message(5));
+            let answer = lone.must(ANN, Change::Append { folder, message });
+            let expected = Uid(after_copies + SKIPPED_UIDS);
+            assert!(
+                matches!(answer, Answer::Appended { uid, .. } if uid == expected),
+                "{to}, {steps}: {answer:?}"
+            );
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn a_batch_and_a_store_keep_their_answers_when_mail_comes_between_their_steps() {
     let (mut lone, inbox) = with_mail();
     lone.stride = Stride::SHORTEST;
@@ -280,6 +306,19 @@ fn a_large_batch_goes_on_beside_a_copy_too() {
 fn so_does_a_batch_that_is_a_long_change_itself() {
     append_two_beside_a_copy(900_000, "Other").expect("it waits");
     assert_eq!(append_two_beside_a_copy(900_000, "Copies"), None);
+}
+
+// Known issue, expected to fail: a long RENAME holds the whole account.
+#[test]
+#[should_panic(expected = "the batch waits")]
+fn a_large_batch_goes_on_beside_a_long_rename() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    for number in 0..2000 {
+        lone.must(ANN, create_folder(&format!("Old/{number}")));
+    }
+    let batch = lone.spool(ANN, INBOX, &[900_000, 900_000].map(message));
+    begin(&mut lone, rename("Old", "New"));
+    beside(&mut lone, Operation::Change(batch)).expect("the batch waits");
 }
 
 #[test]
