@@ -7,6 +7,7 @@ mod deleted;
 mod open_copy;
 mod parting;
 mod past_events;
+mod report;
 mod settings;
 mod undone;
 
@@ -29,7 +30,7 @@ use super::folders::{
     uses_of,
 };
 use super::reader::{Message, Reader, unexpected};
-use super::{ONE_AT_A_TIME, hidden, outbox, put_back, spares_other_mail};
+use super::{ONE_AT_A_TIME, hidden, outbox, put_back};
 use crate::error::parse_body;
 use crate::{Admin, ApiError, Shared};
 use deleted::Verdict;
@@ -38,6 +39,7 @@ use past_events::{folders_with_expiry, put_back_notes};
 use undone::Sides;
 
 pub(crate) use open_copy::OpenCopy;
+pub use report::{AccountReport, PutBackReport};
 
 const UNDECIDED: &str = "nothing tells whether the undecided messages were lost or deleted. \
     Give --with-undecided to put them back, or --without-undecided to give them up";
@@ -73,77 +75,6 @@ pub struct PutBack {
     /// Whether to put back the messages that may be lost or deleted. Without it they are a problem.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub with_undecided: Option<bool>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct PutBackReport {
-    /// Those with anything to tell.
-    pub accounts: Vec<AccountReport>,
-    /// The `after` of the next request, unless this was the last.
-    pub next: Option<Address>,
-    /// Why the copy cannot be read to its end. What comes before that is put back.
-    #[serde(default)]
-    pub damage: Option<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct AccountReport {
-    pub address: Address,
-    pub messages: u64,
-    pub bytes: u64,
-    /// Left out for want of `with_deleted`.
-    pub deleted: u64,
-    /// Left out, though nothing tells whether they were lost or deleted.
-    #[serde(default)]
-    pub undecided: u64,
-    pub failed: u64,
-    /// The first, if there were several.
-    pub problem: Option<String>,
-    /// The names under which Sieve scripts are back. None is made active.
-    #[serde(default)]
-    pub scripts: Vec<String>,
-    /// The settings that are not as in the copy. They are left as they are.
-    #[serde(default)]
-    pub differences: Vec<String>,
-}
-
-impl AccountReport {
-    /// Whether the order puts such a message back. If not, it is counted as left out.
-    fn takes(&mut self, order: &PutBack, verdict: Verdict) -> bool {
-        match verdict {
-            Verdict::Deleted if !order.with_deleted => self.deleted += 1,
-            Verdict::Undecided if !order.with_deleted && order.with_undecided != Some(true) => {
-                self.undecided += 1;
-            }
-            _ => return true,
-        }
-        false
-    }
-
-    /// A message that cannot be read, or that its folder refuses, must not hold back the others.
-    async fn count(
-        &mut self,
-        order: &PutBack,
-        message: &Message,
-        put_back: impl Future<Output = Result<Result<(), Refusal>, ApiError>>,
-    ) -> Result<(), Refusal> {
-        if !order.dry_run {
-            match put_back.await {
-                Ok(Err(why)) if spares_other_mail(&why) => {
-                    self.problem.get_or_insert(why.to_string());
-                    return Ok(());
-                }
-                Ok(saved) => saved?,
-                Err(error) => {
-                    self.failed += 1;
-                    self.problem.get_or_insert(error.to_string());
-                    return Ok(());
-                }
-            }
-        }
-        (self.messages, self.bytes) = (self.messages + 1, self.bytes + message.bytes);
-        Ok(())
-    }
 }
 
 pub(crate) async fn list(
