@@ -381,3 +381,11 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | change | why |
 |---|---|
 | Tests that spoil a page on several disks empty the caches beforehand too. Two of them also verify the database, and repeat the fault until it has taken place | [The fault sometimes missed](bugs/a-test-did-not-lose-its-page.md). The assertions are unchanged, but in those two the verification meets the damage first. **Nobody else has checked this** |
+
+## Tests that failed now and then
+
+| change | why |
+|---|---|
+| The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md) |
+| `test_ack_before_sync` ignores the twin's syncs, and hangs only those of the database's other files | [It sometimes hung a new twin's own sync](bugs/a-sabotage-was-hidden-by-a-new-twin.md) |
+| The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md) |

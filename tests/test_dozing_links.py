@@ -3,7 +3,7 @@
 import re
 import time
 
-from harness import mail
+from harness import mail, small_disks
 from harness.case import FAILOVER_LIMIT_SECONDS, ClusterCase
 from harness.cluster import address
 from harness.network_cluster import NetworkCluster
@@ -26,6 +26,8 @@ class IdleFleet(ClusterCase):
     def setUp(self):
         super().setUp()
         self.cluster = cluster = NetworkCluster(self.folder, nodes=18, databases=1, users=1, cache_mib=8)
+        # A passive tells its active when its room changes, so no other test may write to its disk.
+        small_disks.mount(self, cluster, [3000] * len(cluster.nodes))
         self.addCleanup(cluster.destroy)
         cluster.start()
         # The first passives are its neighbours, with which it keeps comparing clocks and health.

@@ -179,11 +179,14 @@ class Scenarios:
         for node in self.cluster.nodes:
             # Only the next message is to be at stake. Losing the epoch's start would be noticed.
             subprocess.run(["sync", node.data / "db0", node.data / "db0/log"], check=True)
-            self.disks[node].lie("hang_sync")
+            # A new twin syncs by itself, at any moment. Holding that sync would hold the log's writes.
+            self.disks[node].lie("ignore_sync", "db0/twin")
+            self.disks[node].lie("hang_sync", "db0/[!t]*")
         finish().join(PATIENCE_SECONDS)
         self.assertGreater(self.disks.cut_power(*self.cluster.nodes, survivors="none"), 0)
         self.etcd.start()
         for node in self.cluster.nodes:
+            self.disks[node].heal()
             node.forget_saved_commits()
             node.start()
         self.cluster.wait_healthy()

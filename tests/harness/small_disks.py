@@ -18,7 +18,7 @@ def mount(case, cluster, sizes_mib, kind="tmpfs"):
     run("mount", "--make-rprivate", "/")
     for id, size in enumerate(sizes_mib, 1):
         data = cluster.dir / f"node{id}" / "data"
-        data.mkdir(parents=True)
+        data.mkdir(parents=True, exist_ok=True)
         if kind == "tmpfs":
             run("mount", "-t", "tmpfs", "-o", f"size={size}m", "tmpfs", data)
         else:
