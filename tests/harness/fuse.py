@@ -107,6 +107,9 @@ class Disk:
     def count(self, fault, files="*"):
         return sum(n for file, n in self.ledger().get(fault, {}).items() if fnmatch(file, files))
 
+    def has_lied(self):
+        return any(map(self.count, (*WRITE_LIES, *READ_LIES, "ignore_sync", "rot")))
+
     def await_count(self, fault, least=1, files="*"):
         what = lambda: f"{least} of {fault} in {files}, or the test is vacuous: {self.ledger()}"
         wait_until(lambda: self.count(fault, files) >= least, what, pause=0.1)

@@ -43,12 +43,21 @@ class MountedCase(FaultCase):
             try:
                 FaultCase.make_active(self, node, databases)
             except AssertionError as error:
-                if "is repairing; nothing was moved" not in str(error):
+                if "keeps lying" in str(error) and self.disks[node].has_lied():
+                    self.clear_name(node)
+                elif "is repairing; nothing was moved" not in str(error):
                     raise
                 return False
             return True
 
         wait_until(moved, lambda: f"repairs to end:\n{self.cluster.summary()}", pause=0.2)
+
+    def clear_name(self, node):
+        """Lies that take over ten seconds to find, as on a busy machine, rightly keep a node from leading."""
+        self.load.excuse(node)
+        node.kill()
+        self.start_nodes(node)
+        self.recover()
 
     def lie(self, fault, files="*", **options):
         self.note(f"{fault} in {files} of node {self.victim.id}, {options}")
