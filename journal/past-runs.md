@@ -65,6 +65,26 @@ Only that mix was run, without an archive or scripts. The ranges overlap, but tw
 | p99 of saving, ms | 29; 35; 32 | 41; 31; 31 | −3% |
 | kB written / read | 111 / 94; 110 / 94; 109 / 95 | 111 / 98; 110 / 95; 109 / 96 | 0% / +2% |
 
+## Earlier builds beside c6be4ef8
+
+Compare these with c6be4ef8's [sick server](../docs/reference/performance.md#one-sick-server) and [basic mix](../docs/reference/performance.md#cost).
+Commit 633bdd2 took four of the sick server's windows on another machine of the same kind, whose host was quiet:
+
+| Fault | Affected: p99 to save | All: p99 to save | to open | Longest wait |
+| --- | --- | --- | --- | --- |
+| None | | 41; 42; 44 | 40; 39; 39 | 160; 140; 166 |
+| 100 I/Os a second | 525; 441; 336 | 556; 331; 302 | 94; 43; 78 | 1,314; 1,217; 1,065 |
+| Stalls | 324; 283; 298 | 201; 146; 187 | 32; 39; 45 | 439; 430; 439 |
+| Paused | 278; 754; 276 | 215; 1,433; 250 | 293; 1,238; 249 | 1,105; 1,965; 1,090 |
+
+| Basic mix | Operations per core-second | A second | p99 to save and open, ms | kB written for each |
+| --- | --- | --- | --- | --- |
+| Candor at 633bdd2 | 1,597; 1,688 | 6,437; 6,645 | 28; 27 | 110; 107 |
+| Candor's first version, 1d81ed6 | 1,089; 1,108 | 8,706; 8,897 | 23; 20 | 165; 163 |
+
+- **At c6be4ef8 a core does 4 to 17% less than at 633bdd2.** [Packing the ends of bodies](shared-tails.md) trades work for space.
+- The first version has no scrubber and no read-back, so it checks less.
+
 ## What was last measured at 6eb64c9
 
 These have not been run since. `git show 3e239de9:docs/reference/performance.md` has every run, with those of sick servers on three separate machines.
