@@ -30,6 +30,7 @@ class Outages(ArchiveCase):
         return sum(copy["kept_log_bytes"] for copy in self.cluster.databases()[0]["copies"])
 
     def test_log_is_kept_through_an_outage_that_outlasts_the_ring(self):
+        self.needs_spare_log = True
         self.begin()
         self.archive.cut_off()
         self.deliver([USER])

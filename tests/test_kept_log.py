@@ -120,6 +120,8 @@ class LyingDisks(KeptLogCase):
 
 
 class Scrubbed(KeptLogCase):
+    needs_spare_log = True
+
     def test_rot_in_a_segment_is_an_incident_and_an_alarm_and_the_segment_stays(self):
         self.start(databases=1, users=2).wait_healthy()
         victim, other, third = self.cluster.nodes

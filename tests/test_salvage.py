@@ -5,7 +5,7 @@ from harness.archive import ArchiveCase
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import PAGE_BYTES, Pages, holding, spoil_pages
-from harness.lying import NO_SCRUBBING
+from harness.lying import NO_SCRUBBING, await_rest
 from harness.syncing.shuffler import multiappend
 from harness.system import wait_until
 
@@ -15,6 +15,7 @@ DIRECTORY_PAGE = 3
 
 class Salvage(ClusterCase):
     def lose_the_needle(self):
+        await_rest(self.cluster)
         self.cluster.checkpoint()
         pages = (page for node in self.cluster.nodes for page in Pages(node, 0).all().items())
         leaf = max(number for number, image in pages if b"needle" in image)
@@ -179,6 +180,7 @@ class GivingUp(ArchiveCase):
 class GivingUpAccounts(ClusterCase):
     def test_a_lost_list_of_accounts_is_given_up_only_with_consent(self):
         self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        await_rest(self.cluster)
         self.cluster.checkpoint()
         for node in self.cluster.nodes:
             node.set_repair(log_rebuilds=False, **NO_SCRUBBING)

@@ -7,6 +7,7 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import PAGE_BYTES, File, Pages, spoil_pages
 from harness.lmtp import LmtpError
+from harness.lying import await_rest
 from harness.system import wait_until
 
 SUMMARY, RECEIPTS = 0, 4
@@ -20,6 +21,7 @@ class SharedPages(ClusterCase):
         self.saved = []
         for node in self.cluster.nodes:
             self.assertTrue(self.deliver(node))
+        await_rest(self.cluster)
         self.cluster.checkpoint()
 
     def deliver(self, node):

@@ -8,6 +8,9 @@
 
 **Fix.** The first guess was to empty the caches beforehand too. That is `spoil_pages`, which the tests that spoil several disks share, and it left 2 failures in 122. So `lose_page` also verifies the database, and spoils the page again until no copy can repair it. The test then passed 100 runs of 100.
 
+The active tidies up within half a second of a change, and may then meet the damage before the test's client does. With random pauses in `spoil_pages`, that failed
+`test_mail_flows_again_when_no_copy_has_the_summary_*` in 1 of 8 runs. That test and those of lost leaves now wait until the log is at rest, and only then spoil the page.
+
 **Cost.** None: the product is unchanged.
 
 **Tests.** The same test, with the same assertions.

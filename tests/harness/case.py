@@ -9,7 +9,7 @@ import warnings
 from collections import Counter
 from pathlib import Path
 
-from . import checker, history
+from . import checker, history, small_disks
 from .cluster import Cluster
 from .etcd import Etcd
 from .load import Load
@@ -20,6 +20,8 @@ FAILOVER_LIMIT_SECONDS = 3.0
 
 class ClusterCase(unittest.TestCase):
     uses_etcd = False
+    # A node keeps no spare log while under a twentieth of its disk is free, and other tests fill the shared one.
+    needs_spare_log = False
 
     def setUp(self):
         # Connections end with the cluster.
@@ -39,6 +41,8 @@ class ClusterCase(unittest.TestCase):
             self.etcd.start()
             options["etcd"] = self.etcd.url
         self.cluster = Cluster(self.folder, **options)
+        if self.needs_spare_log:
+            small_disks.mount(self, self.cluster, [4000] * options.get("nodes", 3))
         self.addCleanup(self.cluster.destroy)
         return self.cluster
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import time
 from dataclasses import dataclass, replace
 
 from . import mail
@@ -19,6 +20,20 @@ SOURCES = {
 }
 NO_SCRUBBING = {"scrub_mib_per_second": 0}
 FAST_SCRUBBING = {"scrub_mib_per_second": 64, "scrub_every_seconds": 1}
+
+
+def await_rest(cluster):
+    """Until database 0 has written no log for a second. Its active tidies up within half a second of a change."""
+
+    def last_writes():
+        return [File(node, 0, "log").path.stat().st_mtime_ns for node in cluster.nodes]
+
+    def is_at_rest():
+        before = last_writes()
+        time.sleep(1)
+        return last_writes() == before
+
+    wait_until(is_at_rest, "the tidying to end")
 
 
 def lose_page(cluster, choose):
