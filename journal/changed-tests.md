@@ -357,7 +357,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The checker of histories tries short, limited searches first | As strict. They accept only orders that the full search allows, and only a search without that limit rejects. An undecided history still fails |
 | The excuse for waiting beside two empty copies asks that a fault replaced those disks, or made them lie about their logs | Stricter. This mends the earlier row, though it asks only whether the fault could have emptied them |
 | The simulator's operator waits for a loss to be shown before it repeats a forcing that was cut off | **Less strict** about time, by one bounded wait. It still gives up nothing that the first order kept |
-| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over. A second reader agrees, and it is not mended |
+| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over. A second reader agrees. Mended in the last section |
 | `the_mail_of_the_first_seconds_without_a_copy_*` fills both rings, and pauses after each delivery | The assertions are the same. **Narrower:** the load is gentler, so it no longer tries a burst. A second reader agrees, and it is not mended |
 | The simulator holds replies at the active's node, and its third parties save positions | As strict: no verdict changed. Those saves are whole at once, and its lying disks never drop them |
 | The model of third parties is rewritten, with crashes and activations | Stricter about loss: it keeps its three mutations and adds five. "The client gets its reply" became "no party that has failed holds up a reply", since crashes can now go on for ever |
@@ -380,12 +380,16 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 | change | why |
 |---|---|
-| Tests that spoil a page on several disks empty the caches beforehand too. Two of them also verify the database, and repeat the fault until it has taken place | [The fault sometimes missed](bugs/a-test-did-not-lose-its-page.md). The assertions are unchanged, but in those two the verification meets the damage first. **Nobody else has checked this** |
+| Tests that spoil a page on several disks empty the caches beforehand too. Two of them also verify the database, and repeat the fault until it has taken place | [The fault sometimes missed](bugs/a-test-did-not-lose-its-page.md). The assertions are unchanged, but in those two the verification meets the damage first. Checked by another, by reading: as strict. The same bytes are spoilt, and the fault is now known to have taken place. In `test_salvage` a client still meets a lost leaf first |
 
 ## Tests that failed now and then
 
 | change | why |
 |---|---|
-| The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md) |
-| `test_ack_before_sync` ignores the twin's syncs, and hangs only those of the database's other files | [It sometimes hung a new twin's own sync](bugs/a-sabotage-was-hidden-by-a-new-twin.md) |
-| The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md) |
+| The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md). Checked by another, by reading: the same faults and limit. **Narrower:** those file systems are in memory, so the 3 s have no real sync in them. `test_failover` times those |
+| `test_ack_before_sync` ignores the twin's syncs, and hangs only those of the database's other files | [It sometimes hung a new twin's own sync](bugs/a-sabotage-was-hidden-by-a-new-twin.md). Checked by another, by reading: as strict. The log's sync still hangs, and the release build would now also fail if it took the twin's sync for enough |
+| The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md). Checked by another, by reading: **less strict,** only while that pass advances, and for one pass at most. Other activity in that time goes unnoticed, but none that outlasts it |
+| Tests on lying mounts restart a node and clear its name, if a switchover to it is refused because its disk keeps lying, and that disk did lie | [A slow run made three episodes of one fault](bugs/a-slow-run-named-the-tests-liar.md). No assertion changed. **Nobody else has checked this** |
+| Three tests of spare log have file systems of their own | [They failed with under a twentieth of the shared disk free](bugs/tests-shared-a-busy-disk.md). No assertion changed. **Nobody else has checked this** |
+| Tests of lost leaves, of the lost summary and of the lost list of accounts wait for the log to rest before they spoil the page | [Tidying could meet the damage first](bugs/a-test-did-not-lose-its-page.md). No assertion changed. **Nobody else has checked this** |
+| The scenarios' `make_active` gives one order again. Only the scenario of a failover in a storm may give a second, and only if a copy has taken over from the suspect | Stricter. That takeover was the only reason for the repeats, and both orders share the old limit of 1 s |

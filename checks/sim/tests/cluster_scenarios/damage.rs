@@ -77,15 +77,8 @@ pub fn restart(cluster: &mut Cluster, nodes: &[NodeId]) {
 }
 
 pub fn make_active(cluster: &mut Cluster, node: NodeId) {
-    let first = cluster.active();
-    let takes_over = |round| {
-        // The order is lost if a third copy takes over just then.
-        if round == 0 || cluster.active() != first {
-            cluster.switch_over(node);
-        }
-        cluster.run_until(SECOND / 25, |it| it.active() == Some(node))
-    };
-    assert!((0..25).any(takes_over));
+    cluster.switch_over(node);
+    assert!(cluster.run_until(SECOND, |it| it.active() == Some(node)));
 }
 
 /// A cache fault takes the pages that `work` writes. Returns those that all the `nodes` have lost.

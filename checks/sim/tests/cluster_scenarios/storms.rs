@@ -138,12 +138,26 @@ fn a_second_cache_fault_soon_after_a_sweep_is_swept_too() {
     });
 }
 
+/// The order comes too late if the storm makes the other copy take over just then.
+fn switch_over_to_the_source(cluster: &mut Cluster, [active, source, _]: [NodeId; 3]) {
+    let began = cluster.now();
+    cluster.switch_over(source);
+    assert!(cluster.run_until(SECOND, |it| it.active().is_some_and(|it| it != active)));
+    if cluster.active() != Some(source) {
+        assert!(cluster.count(Path::TakenFromSuspect) > 0);
+        // An active hands over only to a copy that follows it.
+        cluster.run_for(SECOND / 25);
+        make_active(cluster, source);
+    }
+    assert!(cluster.now() - began <= SECOND);
+}
+
 #[test]
 fn a_crash_or_failover_in_the_middle_of_a_storm_ends_right() {
     let upsets: [fn(&mut Cluster, [NodeId; 3]); 4] = [
         |cluster, [active, ..]| cluster.kill(active),
         |cluster, [_, source, _]| cluster.cut_power(source),
-        |cluster, [_, source, _]| make_active(cluster, source),
+        switch_over_to_the_source,
         |cluster, nodes| nodes.into_iter().for_each(|node| cluster.cut_power(node)),
     ];
     for upset in upsets {
