@@ -10,6 +10,7 @@ use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::Client;
+use super::watching::poll_status;
 use super::words::count;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -75,7 +76,7 @@ impl Order {
         }
         let mut told = String::new();
         loop {
-            let status = client.read(&["status"], &()).await?;
+            let status = poll_status("the order", client).await?;
             let (progress, is_done) = progress(&status, node, disk);
             if progress != told {
                 say(&progress);

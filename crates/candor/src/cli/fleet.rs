@@ -6,16 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use candor_admin_api::fleet::{FleetStatus, NodeLoad, StopVerdict};
 use candor_admin_api::overview::{describe_move, tell_of_old_copies};
-use candor_process::{complain, say};
+use candor_process::say;
 use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::{Client, Target};
+use super::watching::poll;
 use super::words::{count, table};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// A wait outlasts the loss of the node that it asks, or of the coordinator's leader.
-const FAILED_POLLS: u32 = 10;
 const REASONS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -152,28 +151,19 @@ impl Order {
         if !self.wait {
             return Ok(());
         }
-        let (mut told, mut failures) = (String::new(), 0);
+        let mut told = String::new();
         loop {
             tokio::time::sleep(POLL_EVERY).await;
-            match client.read(&["fleet"], &()).await.map(|it| report(&it)) {
-                Ok(progress) => {
-                    let Some(progress) = progress? else {
-                        say(format_args!("{name} has ended."));
-                        break;
-                    };
-                    if progress != told {
-                        say(&progress);
-                    }
-                    (told, failures) = (progress, 0);
-                }
-                Err(error) if failures < FAILED_POLLS => {
-                    complain(format_args!("{error:#}; trying again"));
-                    failures += 1;
-                }
-                Err(error) => return Err(error.context(format!("{name} goes on unwatched"))),
+            let fleet = poll(name, async || client.read(&["fleet"], &()).await).await?;
+            let Some(progress) = report(&fleet)? else {
+                say(format_args!("{name} has ended."));
+                return Ok(());
+            };
+            if progress != told {
+                say(&progress);
+                told = progress;
             }
         }
-        Ok(())
     }
 }
 

@@ -40,6 +40,7 @@ pub mod upgrade;
 mod user;
 mod user_list;
 pub mod verify;
+mod watching;
 pub mod words;
 
 use std::path::PathBuf;

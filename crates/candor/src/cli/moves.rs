@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use candor_admin_api::moves::MoveCopy;
 use candor_admin_api::overview::describe_move;
-use candor_admin_api::status::ClusterStatus;
 use candor_process::say;
 use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::Client;
+use super::watching::poll_status;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
@@ -53,11 +53,15 @@ impl Arguments {
         let mut told = None;
         loop {
             tokio::time::sleep(POLL_EVERY).await;
-            let status: ClusterStatus = client.read(&["status"], &()).await?;
+            let status = poll_status("the move", client).await?;
             let database = status
                 .databases
                 .get(id as usize)
                 .context("no such database")?;
+            // A node that has just started may not know the database's record yet.
+            if database.preferred.is_none() {
+                continue;
+            }
             if database.copies.iter().any(|copy| copy.node == to) {
                 say(format_args!("It has moved."));
                 return Ok(());
