@@ -1,7 +1,9 @@
 """A drained node runs on a bare mount point, and its disk has the last good image of a page."""
 
+import unittest
+
 from harness.disk import PAGE_BYTES, Pages, holding
-from harness.node_disks import NodeDisksCase
+from harness.node_disks import NodeDisksCase, point
 from harness.system import wait_until
 
 
@@ -47,3 +49,41 @@ class Removal(NodeDisksCase):
         self.assertEqual(removal.returncode, 1, removal.stdout)
         self.assertIn(str(entry), removal.stderr)
         self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()
+
+    def test_nor_is_one_of_its_disks_passed_over_while_that_is_away(self) -> None:
+        self.new_cluster(nodes=4, databases=1, users=1)
+        disk, _ = self.mount("disk1"), self.mount("disk2")
+        self.start_with_mail()
+        self.cluster.command("node drain", 1, "--wait").check_returncode()
+        self.unmount("disk1")
+        self.await_fault(1)
+        # So neither the node nor the coordinator has heard of it.
+        entry = "set-aside/db0-20270101T000000.000Z-diverged"
+        (disk.mount_point / entry).mkdir(parents=True)
+        removal = self.cluster.command("node remove", 1, seconds=120)
+        self.assertEqual(removal.returncode, 1, removal.stdout)
+        self.assertIn("disk 1 of node 1 cannot be searched", removal.stderr)
+        point(self.node.data / "disk1", disk.mount_point)
+        wait_until(lambda: entry in self.cluster.command("status").stdout, self.describe, pause=0.2)
+        self.unmount("disk1")
+        self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()
+
+
+class UnnotedEntry(NodeDisksCase):
+    """A node dies just after it has set something aside, and starts again on a bare mount point."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.new_cluster(nodes=4, databases=1, users=1)
+        self.start_with_mail()
+        self.cluster.command("node drain", 1, "--wait").check_returncode()
+        self.node.kill()
+        (self.node.data / "set-aside/db0-20270101T000000.000Z-diverged").mkdir(parents=True)
+        self.node.data.rename(self.folder / "old-disk")
+        self.node.start()
+        self.removal = self.cluster.command("node remove", 1, seconds=120)
+
+    # Known issue: nothing that answers has heard of the entry.
+    @unittest.expectedFailure
+    def test_the_removal_is_refused_though_the_coordinator_has_no_note(self) -> None:
+        self.assertIn("set-aside", self.removal.stderr)

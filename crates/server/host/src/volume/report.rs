@@ -17,6 +17,8 @@ use crate::{CopyReport, Host, NodeReport};
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// A disk that has failed to take a copy is offered none for this long.
 const REFUSED_COPY_COUNTS_FOR: Duration = Duration::from_secs(60);
+const KEEPS_LYING: &str = "it keeps lying";
+const REFUSED_A_COPY: &str = "it failed to take a copy";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -60,6 +62,11 @@ impl NodeReport {
 impl DiskReport {
     pub fn is_sound(&self) -> bool {
         matches!(self.state, DiskState::InUse | DiskState::Filling) && self.fault.is_none()
+    }
+
+    /// For a disk without copies: whether it is missing or hangs, so that its files cannot be listed.
+    pub fn is_away(&self) -> bool {
+        (self.fault.as_ref()).is_some_and(|it| it != KEEPS_LYING && !it.starts_with(REFUSED_A_COPY))
     }
 
     pub fn takes_copies(&self) -> bool {
@@ -172,8 +179,7 @@ impl Host {
     pub(super) fn fault_of(&self, volume: &Volume) -> Option<String> {
         self.fault_for_copies(volume).or_else(|| {
             let (at, how) = volume.refused_copy.lock().clone()?;
-            (at.elapsed() < REFUSED_COPY_COUNTS_FOR)
-                .then(|| format!("it failed to take a copy: {how}"))
+            (at.elapsed() < REFUSED_COPY_COUNTS_FOR).then(|| format!("{REFUSED_A_COPY}: {how}"))
         })
     }
 
@@ -185,7 +191,7 @@ impl Host {
             Presence::There => {}
         }
         if volume.pacer.disk_keeps_lying(self.now().monotonic) {
-            return Some("it keeps lying".into());
+            return Some(KEEPS_LYING.into());
         }
         let held = Vec::from_iter(self.0.volumes.manifest.read().copies_on(volume.number));
         let mut trouble = None;
