@@ -1,6 +1,7 @@
 """The second file that has each log's bytes."""
 
 import os
+import unittest
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
@@ -102,3 +103,38 @@ class Twins(ClusterCase):
             return twin.read_bytes().rstrip(b"\0") == (node.data / "db0/log").read_bytes().rstrip(b"\0")
 
         wait_until(is_whole, "a whole twin", 60, pause=0.5)
+
+
+class NoRoomForATwin(ClusterCase):
+    """Copies start without twins on disks with no free block. A deletion is confirmed, and the logs are cut."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        small_disks.mount(self, self.new_cluster(databases=1, users=1), [200] * 3)
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        nodes = self.cluster.nodes
+        self.cluster.living().imap(USER).ok("APPEND INBOX (\\Deleted)", mail.message("unwanted"))
+        self.cluster.checkpoint()
+        for step in (Node.pause, Node.kill):
+            in_parallel(step, nodes)
+        for node in nodes:
+            (node.data / "db0/twin").unlink()
+            small_disks.fill(node)
+        in_parallel(Node.start, nodes)
+        self.cluster.wait_healthy()
+        session = self.cluster.living().imap(USER)
+        session.ok("SELECT INBOX")
+        session.ok("EXPUNGE")
+        for step in (Node.pause, Node.kill):
+            in_parallel(step, nodes)
+        for node in nodes:
+            os.truncate(node.data / "db0/log", 0)
+            (node.data / "filler").unlink()
+        in_parallel(Node.start, nodes)
+
+    # Known issue: the deletion was in the logs alone.
+    @unittest.expectedFailure
+    def test_a_deletion_outlasts_a_truncation_and_a_crash(self) -> None:
+        wait_until(lambda: self.cluster.databases()[0]["state"] == "online", self.cluster.summary, 10)
+        self.assertEqual(self.cluster.living().imap(USER).bodies(), {})

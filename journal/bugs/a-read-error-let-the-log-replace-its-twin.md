@@ -1,13 +1,16 @@
-# A read error lets an overwritten log replace its twin
+# A read error let an overwritten log replace its twin
 
 **Found by** the tester of disks.
 
-**What broke.** `log` was overwritten in place on all three nodes, they crashed, and one read failed at each start. All twins had the mail before, and none afterwards, in 3 of 3 runs. The database then waits.
+**What broke.** `log` was overwritten in place on all three nodes, they crashed, and one read failed at each start. All twins had the mail before, and none afterwards, in 3 of 3 runs. The database then waited.
 
-**Cause.** `prefer_longer_twin` takes a failed read for nothing to compare, and `Twin::update` then copies the log over the twin.
+**Cause.** `prefer_longer_twin` took a failed read for nothing to compare, and `Twin::update` then copied the log over the twin.
+A twin was also deleted unread if it could not be opened or synced, and was overwritten beside a log that the store had refused.
 
-**Fix.** Open, with no attempt yet.
+**Fix.** A comparison that read errors leave open now counts as an unread part of the log (`store::unread`). The opening is repeated. After 20 s the copy opens, but vouches for no end of its log
+until a leader has confirmed it. So one bad twin stops no node, and a database that depends on it waits.
+From each opening on, a twin is *held*: it is not updated, shortened or deleted until the running copy says that its log is current.
 
-**Cost.** None.
+**Cost.** A twin with lasting read errors keeps its copy closed for 20 to 30 s at a start. It is then replaced. Work on a stale twin begins one sample later, about 0.25 s.
 
-**Tests.** None.
+**Tests.** `test_twin_errors`, and `a_twin_is_left_alone_until_the_log_is_known_to_be_current`.

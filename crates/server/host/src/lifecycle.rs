@@ -229,12 +229,17 @@ async fn open(
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {
         incidents::recall_spell(&node, &volume);
+        volume.pacer.space().doubt_log(config.database);
         disk.release(config.database);
-        volume.set_aside.choose_log(config)?;
+        let unread = volume.set_aside.choose_log(config)?;
         if Sabotage::ThinCopies.is_on() {
             candor_store::thin::create(config, &*disk)?;
         }
-        Store::open(config, cache, OpenMode::Salvage).finish(&*disk)
+        let mut store = Store::open(config, cache, OpenMode::Salvage).finish(&*disk)?;
+        if let Some(finding) = unread {
+            store.note_unread(finding);
+        }
+        Ok(store)
     };
     match tokio::task::spawn_blocking(opening).await {
         Ok(opened) => openings.judge(opened, host.now().monotonic),

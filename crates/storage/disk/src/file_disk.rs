@@ -205,7 +205,7 @@ impl FileDisk {
         let twin = (file.kind == FileKind::Log).then(|| Twin::beside(&path));
         if let Some(twin) = &twin {
             deleted::restore_first_name(&path)?;
-            create |= twin.exists();
+            create |= twin.exists()?;
         }
         let open = OpenFile::new(Handle::open(&path, create)?, twin);
         // A disk may hold more segments than a process can keep open.

@@ -5,9 +5,11 @@
 //! 1. Each write and sync of the log goes to the twin too. So whatever leaves the log leaves the twin.
 //! 2. The twin supplies only bytes that the log lacks. One that is stale or half made can therefore
 //!    do no more than a lost write does, which the store bears.
-//! 3. A twin that fails is deleted. A new one begins later.
+//! 3. A twin that fails is deleted. A new one begins later, even if the log is idle.
 //! 4. A twin that is new or stale gets all the log's bytes within seconds.
 //! 5. On a disk with little room it keeps only the log since the checkpoint: see `room`.
+//! 6. From each opening on it is *held*, until the copy says that its log is current. It may have
+//!    records that the log lacks, so meanwhile it is not updated, shortened or deleted.
 
 mod room;
 
@@ -52,6 +54,9 @@ pub(crate) struct Twin {
     cannot_shrink: AtomicBool,
     /// It is absent for want of room.
     lacks_room: AtomicBool,
+    is_held: AtomicBool,
+    /// It failed while it could not be deleted.
+    has_failed: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -79,11 +84,17 @@ impl Twin {
             reserve_bytes: 0.into(),
             cannot_shrink: false.into(),
             lacks_room: false.into(),
+            is_held: true.into(),
+            has_failed: false.into(),
         }
     }
 
-    pub fn exists(&self) -> bool {
-        self.path.exists()
+    pub fn exists(&self) -> io::Result<bool> {
+        self.path.try_exists()
+    }
+
+    fn is_held(&self) -> bool {
+        self.is_held.load(Ordering::SeqCst)
     }
 
     pub fn state(&self) -> State {
@@ -113,7 +124,6 @@ impl Twin {
                     return Err(self.cannot_supply(&error));
                 }
                 tracing::warn!("the log does without {}: {error}", self.path.display());
-                _ = fs::remove_file(&self.path);
             }
             Ok(twin) => {
                 if fill_gaps(log, &twin).map_err(|it| self.cannot_supply(&it))? {
@@ -141,6 +151,7 @@ impl Twin {
     /// Works on an outdated twin until the `deadline`.
     pub fn update(&self, log: &Handle, deadline: Instant) {
         while Instant::now() < deadline
+            && !self.is_held()
             && let State::Outdated(twin) = self.state()
             && let Some(mut from) = self.outdated_from.try_lock_until(deadline)
         {
@@ -180,7 +191,7 @@ impl Twin {
 
     /// For a write that the log has taken.
     pub fn write(&self, log: &Handle, bytes: Range<u64>, from: &[Arc<Buffer>]) {
-        if matches!(self.state(), State::Absent { until } if until <= Instant::now()) {
+        if self.is_due_to_begin() {
             self.begin(log, &bytes);
         }
         if let Some(twin) = self.handle() {
@@ -220,6 +231,10 @@ impl Twin {
         of_log.inspect(|()| self.is_needed.store(false, Ordering::SeqCst))
     }
 
+    fn is_due_to_begin(&self) -> bool {
+        matches!(self.state(), State::Absent { until } if until <= Instant::now())
+    }
+
     fn has_room_to_begin(&self) -> bool {
         DiskSpace::of_folder(&self.path).is_none_or(|it| it.free_bytes >= FREE_BYTES_TO_BEGIN)
     }
@@ -239,9 +254,15 @@ impl Twin {
         let folder = self.path.with_file_name("");
         // Another disk may have been mounted over the log's folder.
         if log.is_at(&folder.join(crate::FileKind::Log.name()))? {
-            let twin = Handle::open(&self.path, true)?;
+            let twin = match Handle::open(&self.path, true) {
+                Err(_) if !self.is_held() && fs::remove_file(&self.path).is_ok() => {
+                    Handle::open(&self.path, true)?
+                }
+                twin => twin?,
+            };
             File::open(folder)?.sync_all()?;
-            let is_log_new = log.is_hole(0..first_write.start)
+            let is_log_new = !first_write.is_empty()
+                && log.is_hole(0..first_write.start)
                 && log.length()? == first_write.end
                 && twin.length()? == 0;
             *self.state.lock() = match is_log_new {
@@ -260,13 +281,17 @@ impl Twin {
         (self.handle()).map_or(0, |twin| twin.held_bytes().unwrap_or(0))
     }
 
-    /// Does nothing if the log has been truncated.
+    /// Does nothing if the log has been truncated. A twin that is held is deleted later.
     pub fn delete(&self, log: &Handle, reason: &str) {
         let Some(twin) = self.handle() else {
             return;
         };
-        if self.is_needed_by(log) && !matches!(twin.harm(), Ok(Some(_))) {
-            return;
+        if !matches!(twin.harm(), Ok(Some(_))) {
+            if self.is_held() || log.harm().is_err() {
+                return self.has_failed.store(true, Ordering::SeqCst);
+            } else if self.is_needed_by(log) {
+                return;
+            }
         }
         self.note_absence();
         if twin.is_at(&self.path).unwrap_or(false) {

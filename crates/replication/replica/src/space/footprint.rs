@@ -72,6 +72,7 @@ impl Footprint {
                 is_copy_stuck: store
                     .refused_write()
                     .is_some_and(|it| it.cause == Cause::NoSpace),
+                is_log_current: store.unread().is_none(),
             },
         }
     }

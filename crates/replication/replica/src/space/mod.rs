@@ -239,6 +239,13 @@ impl SpaceGauge {
         self.state.lock().copies.remove(&database);
     }
 
+    /// For a copy that is about to open. What its last run knew of the log no longer counts.
+    pub fn doubt_log(&self, database: DatabaseId) {
+        if let Some(footprint) = self.state.lock().copies.get_mut(&database) {
+            footprint.twin.is_log_current = false;
+        }
+    }
+
     /// For a copy that has just been opened, or harmed. Its files may not be the ones that were measured.
     pub(crate) fn forget_files(&self, database: DatabaseId) {
         let mut state = self.state.lock();

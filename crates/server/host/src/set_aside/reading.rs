@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -153,24 +152,30 @@ pub(super) fn read_contents_with(
     }
 }
 
-/// The positions of the records from the checkpoint on that the file called `log_name` has, and its ring's size.
-pub(super) fn read_valid_log(
-    folder: &Path,
-    log_name: &str,
-    config: Config,
-) -> io::Result<(Range<u64>, u64)> {
-    let disk = Entry {
-        log_name,
-        ..Entry::new(folder)
-    };
-    let opened = Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk);
-    let store = opened.map_err(io::Error::other)?;
-    match disk.has_failed.into_inner() {
-        true => Err(io::Error::other(format!("{log_name} gives read errors"))),
-        false => Ok((
-            store.checkpoint().position.0..store.end().position.0,
-            store.config().log_bytes,
-        )),
+/// A copy's files, opened with another file as their log.
+pub(super) struct LogReading {
+    /// `None` if they do not open.
+    pub store: Option<Store>,
+    /// Whether any read failed, even one that succeeded when it was repeated.
+    pub had_errors: bool,
+}
+
+impl LogReading {
+    pub fn of(folder: &Path, log_name: &str, config: Config) -> Self {
+        let disk = Entry {
+            log_name,
+            ..Entry::new(folder)
+        };
+        let opened = Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk);
+        Self {
+            store: opened.ok(),
+            had_errors: disk.has_failed.into_inner(),
+        }
+    }
+
+    /// Whether a read error may hide committed records.
+    pub fn is_partial(&self) -> bool {
+        (self.store.as_ref()).map_or(self.had_errors, |store| store.unread().is_some())
     }
 }
 

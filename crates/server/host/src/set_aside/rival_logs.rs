@@ -13,16 +13,18 @@ use candor_disk::{
     BLOCK_BYTES, DiskError, FileId, FileKind, OTHER_LOG_NAMES, Operation, TWIN_NAME,
     mark_twin_outdated,
 };
-use candor_store::Config;
+use candor_replica::EpochHistory;
+use candor_store::{Config, Damage, Finding, Store};
 
-use super::reading::{read_contents_with, read_valid_log};
+use super::reading::{LogReading, read_contents_with};
 use super::{SetAside, sync};
 use crate::volume::Contents;
 
 impl SetAside {
     /// For a copy that is about to open. The file whose records reach further gets both names. The
     /// other is set aside, unless it has no record that the first lacks.
-    pub fn choose_log(&self, config: Config) -> Result<(), DiskError> {
+    /// Returns a finding if read errors leave it open whether the twin has more than the log.
+    pub fn choose_log(&self, config: Config) -> Result<Option<Finding>, DiskError> {
         let (database, kind) = (config.database, FileKind::Log);
         self.choose_among_names(config)
             .and_then(|()| self.prefer_longer_twin(config))
@@ -34,40 +36,51 @@ impl SetAside {
     }
 
     /// Only the records decide. A tool that restores a file may give it any time.
-    fn prefer_longer_twin(&self, config: Config) -> io::Result<()> {
+    fn prefer_longer_twin(&self, config: Config) -> io::Result<Option<Finding>> {
         let folder = self.copy_folder(config.database);
-        let [twin, log] = [TWIN_NAME, FileKind::Log.name()].map(|it| folder.join(it));
-        let read = |name| match read_contents_with(&folder, name, config) {
-            Ok(Contents::Log(end, history)) => Some(((end.last.epoch, end.position), history)),
-            _ => None,
+        let names = [TWIN_NAME, FileKind::Log.name()];
+        let [twin, log] = names.map(|it| folder.join(it));
+        // The opening itself fills a log that is gone.
+        if !has_bytes(&twin)? || !log.try_exists()? {
+            return Ok(None);
+        }
+        let readings = names.map(|it| LogReading::of(&folder, it, config));
+        let reach = |store: &Store| (store.end().last.epoch, store.end().position);
+        let [twin_reach, log_reach] = readings.each_ref().map(|it| it.store.as_ref().map(reach));
+        let is_in_doubt =
+            |it: &LogReading| it.is_partial() || (it.had_errors && twin_reach != log_reach);
+        if readings.iter().any(is_in_doubt) {
+            let path = twin.display();
+            tracing::warn!("read errors hide whether {path} has more than the log, so it is kept");
+            // That takes effect only once the log is known to be current.
+            _ = mark_twin_outdated(&folder);
+            return Ok(Some(unread_twin(config)));
+        }
+        let [Some(of_twin), Some(of_log)] = readings.map(|it| it.store) else {
+            return Ok(None);
         };
-        // The opening itself fills a log that is gone, and judges one that cannot be read.
-        if matches!(twin.try_exists(), Ok(true))
-            && log.try_exists()?
-            && let Some((twin_reach, in_twin)) = read(TWIN_NAME)
-            && let Some((log_reach, in_log)) = read(FileKind::Log.name())
-        {
-            match twin_reach.cmp(&log_reach) {
-                Ordering::Equal => {}
-                Ordering::Less => _ = mark_twin_outdated(&folder),
-                Ordering::Greater if in_twin.includes(&in_log) => {
-                    let (positions, ring_bytes) = read_valid_log(&folder, TWIN_NAME, config)?;
-                    copy_records(&twin, &log, positions, ring_bytes)?;
-                    tracing::warn!("{} has supplied what the log lacked", twin.display());
-                }
-                // The log keeps its second name, and so is judged like any other rival.
-                Ordering::Greater => {
-                    tracing::warn!(
-                        "{} has more than the log, and takes its place",
-                        twin.display()
-                    );
-                    fs::rename(twin, log)?;
-                    sync(&folder)?;
-                    self.choose_among_names(config)?;
-                }
+        match twin_reach.cmp(&log_reach) {
+            Ordering::Equal => {}
+            Ordering::Less => _ = mark_twin_outdated(&folder),
+            Ordering::Greater
+                if EpochHistory::of(&of_twin).includes(&EpochHistory::of(&of_log)) =>
+            {
+                let positions = of_twin.checkpoint().position.0..of_twin.end().position.0;
+                copy_records(&twin, &log, positions, of_twin.config().log_bytes)?;
+                tracing::warn!("{} has supplied what the log lacked", twin.display());
+            }
+            // The log keeps its second name, and so is judged like any other rival.
+            Ordering::Greater => {
+                tracing::warn!(
+                    "{} has more than the log, and takes its place",
+                    twin.display()
+                );
+                fs::rename(twin, log)?;
+                sync(&folder)?;
+                self.choose_among_names(config)?;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn compare_log_with(&self, rival: &str, config: Config) -> io::Result<()> {
@@ -123,6 +136,23 @@ impl SetAside {
             _ => fs::rename(second, first)?,
         }
         sync(&folder)
+    }
+}
+
+fn has_bytes(path: &Path) -> io::Result<bool> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => found.map(|it| it.is_file() && it.len() > 0),
+    }
+}
+
+/// A twin has no id of its own, so the finding names its log.
+fn unread_twin(config: Config) -> Finding {
+    let (database, kind) = (config.database, FileKind::Log);
+    Finding {
+        file: FileId { database, kind },
+        offset: 0,
+        damage: Damage::Unreadable(io::Error::other("it or its twin gives read errors").into()),
     }
 }
 

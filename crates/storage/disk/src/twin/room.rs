@@ -13,7 +13,7 @@ use parking_lot::MutexGuard;
 
 use super::{PIECE_BYTES, State, Twin};
 use crate::handle::Handle;
-use crate::{Buffer, Cause};
+use crate::{Buffer, Cause, FileKind};
 
 /// With less free space twins are short. They are whole again once that leaves twice as much.
 pub(crate) const SHORT_BELOW_BYTES: u64 = 512 << 20;
@@ -30,6 +30,8 @@ pub struct TwinNeed {
     pub reserve_bytes: u64,
     /// The disk has refused one of the copy's writes for want of room.
     pub is_copy_stuck: bool,
+    /// The twin can have no committed record that the log lacks.
+    pub is_log_current: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -98,8 +100,16 @@ impl Twin {
             false => need.reserve_bytes,
         };
         self.reserve_bytes.store(reserve_bytes, SeqCst);
+        self.is_held.store(!need.is_log_current, SeqCst);
+        // An idle log has no write that would notice harm, or begin a new twin.
+        if self.has_failed.swap(false, SeqCst) {
+            self.delete(log, "it failed earlier");
+        } else if self.is_harmed(log) {
+            self.delete(log, "it was deleted, renamed or truncated");
+        }
         // Only a checkpoint lets it shrink, and that checkpoint is waiting for this room.
         if need.is_copy_stuck
+            && !self.is_held()
             && self.is_short()
             && self.held_bytes() > need.reserve_bytes + PIECE_BYTES
             && need.next_end() > need.checkpoint + need.reserve_bytes
@@ -107,12 +117,13 @@ impl Twin {
             self.delete(log, "the copy's other files need its room");
             self.lacks_room.store(true, SeqCst);
         }
-        if self.lacks_room.load(SeqCst) && !need.is_copy_stuck {
+        if (self.lacks_room.load(SeqCst) || self.is_due_to_begin()) && !need.is_copy_stuck {
             self.begin(log, &(0..0));
         }
         let (kept, room) = match self.state() {
             State::Absent { .. } if self.lacks_room.load(SeqCst) => return TwinRoom::Lacking,
             State::Absent { .. } => return TwinRoom::Ample,
+            State::Short(_) if self.is_held() => return TwinRoom::Short,
             State::Short(twin) => (self.move_on(log, &twin, need), TwinRoom::Short),
             State::Present(twin) | State::Outdated(twin) => {
                 (self.reserve_ahead(&twin, need), TwinRoom::Ample)
@@ -124,6 +135,16 @@ impl Twin {
             Ok(()) => {}
         }
         room
+    }
+
+    /// Both files seem to have lost their names if another disk has been mounted over theirs.
+    fn is_harmed(&self, log: &Handle) -> bool {
+        self.handle().is_some_and(|twin| {
+            let log_path = self.path.with_file_name(FileKind::Log.name());
+            matches!(twin.harm(), Ok(Some(_)))
+                || matches!(twin.is_at(&self.path), Ok(false))
+                    && matches!(log.is_at(&log_path), Ok(true))
+        })
     }
 
     /// What it keeps however full the disk is.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use candor_disk::*;
 use tempfile::TempDir;
@@ -37,6 +38,30 @@ impl Folder {
         let (log, _) = read(&self.open(), LOG, 0, 3 * PAGE_BYTES);
         assert!(log == fills.map(page).concat());
     }
+
+    fn has_twin(&self, fills: [u8; 3]) -> bool {
+        fs::read(self.path("twin")).is_ok_and(|it| it == fills.map(page).concat())
+    }
+
+    fn await_twin(&self, disk: &FileDisk, fills: [u8; 3]) {
+        let is_there = |_| {
+            std::thread::sleep(Duration::from_millis(100));
+            sample(disk, true);
+            self.has_twin(fills)
+        };
+        assert!((0..300).any(is_there));
+    }
+}
+
+/// What a node does several times a second.
+fn sample(disk: &FileDisk, is_log_current: bool) {
+    let need = TwinNeed {
+        ring_bytes: 3 * PAGE,
+        is_log_current,
+        ..TwinNeed::default()
+    };
+    disk.keep_twin(LOG.database, &need);
+    disk.space();
 }
 
 #[test]
@@ -109,8 +134,8 @@ fn a_twin_that_is_new_or_stale_gets_all_of_the_log() {
         let disk = folder.open();
         put(&disk, LOG, 2, 9);
         let is_current = |_| {
-            disk.space();
-            fs::read(folder.path("twin")).unwrap() == [1, 8, 9].map(page).concat()
+            sample(&disk, true);
+            folder.has_twin([1, 8, 9])
         };
         assert!((0..20).any(is_current));
     }
@@ -122,4 +147,32 @@ fn a_whole_log_does_without_a_twin_that_cannot_be_opened() {
     fs::remove_file(folder.path("twin")).unwrap();
     fs::create_dir(folder.path("twin")).unwrap();
     folder.assert_log_opens_as([1, 2, 3]);
+}
+
+#[test]
+fn a_twin_is_left_alone_until_the_log_is_known_to_be_current() {
+    let folder = Folder::new();
+    folder.file("log").write_all_at(&page(8), PAGE).unwrap();
+    mark_twin_outdated(&folder.path("")).unwrap();
+    let disk = folder.open();
+    disk.sync(LOG).unwrap();
+    for _ in 0..3 {
+        sample(&disk, false);
+    }
+    assert!(folder.has_twin([1, 2, 3]));
+    folder.await_twin(&disk, [1, 8, 3]);
+}
+
+#[test]
+fn a_deleted_twin_returns_though_the_log_is_idle() {
+    for is_deleted_while_open in [false, true] {
+        let folder = Folder::new();
+        let disk = folder.open();
+        if is_deleted_while_open {
+            disk.sync(LOG).unwrap();
+        }
+        fs::remove_file(folder.path("twin")).unwrap();
+        disk.length(LOG).unwrap();
+        folder.await_twin(&disk, [1, 2, 3]);
+    }
 }

@@ -1,0 +1,96 @@
+"""A twin outlasts errors of the disk, and comes back after its own."""
+
+import os
+from collections.abc import Callable
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import Node, address
+from harness.fuse import Disks
+from harness.system import in_parallel, wait_until
+
+USER = address(0)
+MESSAGE = mail.message("the last", 60_000)
+LINES = MESSAGE.split(b"\r\n")[100:103]
+# A node tries each read this often.
+READ_ATTEMPTS = 3
+
+
+class TwinErrors(ClusterCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.disks = Disks(self, self.new_cluster(databases=1, users=1))
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        self.nodes = self.cluster.nodes
+
+    def has_mail(self, node: Node, name: str) -> bool:
+        try:
+            content = (self.disks[node].backing / "db0" / name).read_bytes()
+        except FileNotFoundError:
+            return False
+        return any(line in content for line in LINES)
+
+    def deliver(self) -> None:
+        self.cluster.living().lmtp().deliver(USER, MESSAGE)
+        wait_until(lambda: all(self.has_mail(it, "log") for it in self.nodes), "the mail in each log")
+
+    def restart_after(self, harm: Callable[[Node], None]) -> None:
+        for step in (Node.pause, Node.kill, harm, Node.start):
+            in_parallel(step, self.nodes)
+
+    def assert_mail_is_kept(self) -> None:
+        self.cluster.wait_healthy()
+        bodies = self.cluster.living().imap(USER).bodies().values()
+        self.assertEqual(list(map(mail.without_trace, bodies)), [MESSAGE])
+
+    def overwrite_logs(self, failing: str, **options: int) -> None:
+        older = {node.id: (node.data / "db0/log").read_bytes() for node in self.nodes}
+        self.deliver()
+
+        def harm(node: Node) -> None:
+            (node.data / "db0/log").write_bytes(older[node.id] + b"x" * 200_000)
+            self.disks[node].lie("read_error", f"db0/{failing}", **options)
+
+        self.restart_after(harm)
+
+    def test_an_overwritten_log_is_mended_though_one_read_of_it_fails(self) -> None:
+        self.overwrite_logs("log", limit=1)
+        self.assert_mail_is_kept()
+
+    def test_and_though_the_twin_cannot_be_read_at_first(self) -> None:
+        self.overwrite_logs("twin", limit=READ_ATTEMPTS)
+        self.assert_mail_is_kept()
+
+    def test_twins_that_stay_unreadable_are_kept_and_waited_for(self) -> None:
+        self.overwrite_logs("twin")
+        wait_until(lambda: all(it.copies()[0]["state"] != "down" for it in self.nodes), "the copies", 120, pause=0.2)
+        wait_until(lambda: "read errors" in str(self.cluster.databases()[0]), self.cluster.summary, 60, pause=0.2)
+        self.assertEqual(self.cluster.databases()[0]["state"], "waiting")
+        self.assertTrue(all(self.has_mail(it, "twin") for it in self.nodes))
+        for disk in self.disks:
+            disk.heal()
+        self.assert_mail_is_kept()
+
+    def test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log(self) -> None:
+        self.deliver()
+        node = self.nodes[0]
+        node.kill()
+        self.disks[node].lie("read_error", "db0/twin")
+        # The node does this itself, but this file system sets no times.
+        os.utime(self.disks[node].backing / "db0/twin", (0, 0))
+        node.start()
+        wait_until(lambda: "the log does without" in node.logged(), "the twin to go", 120, pause=0.2)
+        self.assert_mail_is_kept()
+        self.assert_copies_identical()
+
+    def test_twins_that_failed_or_were_deleted_return_to_an_idle_database(self) -> None:
+        failing, *others = self.nodes
+        self.disks[failing].lie("write_error", "db0/twin", limit=1)
+        self.deliver()
+        self.disks[failing].await_count("write_error")
+        for node in others:
+            (node.data / "db0/twin").unlink()
+        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "new twins", 60, pause=0.2)
+        self.restart_after(lambda node: os.truncate(node.data / "db0/log", 0))
+        self.assert_mail_is_kept()
