@@ -34,6 +34,11 @@ pub struct HiddenMessage {
 }
 
 impl HiddenId {
+    /// The folder and UID that its message had.
+    pub fn former_place(self) -> (FolderId, Uid) {
+        (self.folder, self.uid)
+    }
+
     pub(crate) fn kept_by_hold(folder: FolderId, uid: Uid, stored: u64) -> Self {
         Self {
             due: u64::MAX,

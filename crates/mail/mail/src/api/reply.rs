@@ -146,7 +146,7 @@ pub enum Answer {
         sizes: Vec<MessageSize>,
         next: Option<Uid>,
     },
-    PastEvents(Vec<super::PastEvent>),
+    PastEvents(Vec<(super::PastEvent, super::EventNote)>),
 }
 
 /// All that POP3 lists of a message.

@@ -1,5 +1,6 @@
 //! Filling a folder with mail that already has UIDs, as a transfer from elsewhere does.
 
+use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -82,20 +83,36 @@ pub enum Step {
     /// `Done`. From [`super::DESTROY_HIDDEN_LEVEL`] on. An operator's word destroys those of these hidden
     /// messages whose time is up. Those that a legal hold has kept are passed over.
     DestroyHidden(Vec<HiddenId>),
-    /// Like `PutBack`, and notes that event in the same transaction. From level 5 on.
+    /// Like `PutBack`, and notes that event under both ids in the same transaction. From level 5 on.
     PutBackAndNote {
         folder: String,
         message: NewMessage,
-        id: PutBackId,
+        ids: PutBackIds,
     },
 }
 
 pub const PAST_EVENTS_LEVEL: u64 = 5;
 pub const MAX_PAST_EVENTS: usize = 64;
 
-/// A hash of a message, and of its place in a set-aside copy.
+/// A hash of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PutBackId(pub [u8; 16]);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PutBackIds {
+    /// It also covers the message's place in a set-aside copy.
+    pub of_place: PutBackId,
+    /// Equal messages share it. Its note tells of the first that was put back in a timeline.
+    pub of_content: PutBackId,
+}
+
+/// Where and when something has happened. Both are zero in the notes of early builds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EventNote {
+    pub folder: FolderId,
+    /// The account's.
+    pub timeline: Epoch,
+}
 
 /// An account keeps a note of each, for as long as it exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -275,7 +275,7 @@ pub(super) fn apply(
                     let mailbox = open(pages)?;
                     let (folder, uids) = mailbox.expired(pages, folder, *sweep, now)?;
                     if !uids.is_empty() {
-                        mailbox.note_event(pages, crate::PastEvent::Expiry(folder.id))?;
+                        mailbox.note_expiry(pages, folder.id)?;
                     }
                     return expunge(pages, mailbox, Plan::expunge_present(&folder, uids)?);
                 }

@@ -35,7 +35,7 @@
 //! 30                                 what the account remembers of transfers
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
-//! 33, hash of a message              a note that `database put-back` has put it back
+//! 33, hash of a message              a note that `database put-back` has put it back: timeline << 32 | folder
 //! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, or a legal hold has kept
 //! 41                                 Arrivals: when mail came into Trash and Junk
 //! 42, folder u32                     a note that mail has expired from it

@@ -22,7 +22,7 @@ use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task};
 use crate::{
     Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES,
 };
-use crate::{ModSeq, PastEvent, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+use crate::{ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
 pub(crate) enum Outcome {
     Answered(Box<Answer>),
@@ -82,8 +82,8 @@ impl Transfer<'_, '_> {
                 }
                 self.mailbox.shows_closed_folders = false;
                 let answer = self.mailbox.append(pages, folder, message)?;
-                if let Step::PutBackAndNote { id, .. } = *step {
-                    self.mailbox.note_event(pages, PastEvent::PutBack(id))?;
+                if let Step::PutBackAndNote { ids, .. } = *step {
+                    (self.mailbox).note_put_back(pages, ids, folder, self.now.timeline)?;
                 }
                 return Ok(Outcome::Answered(answer.into()));
             }

@@ -3,7 +3,7 @@
 //! Its changes are refused once the address has another account, and its messages once a later run
 //! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
 
-use candor_mail::{AccountId, PutBackId, Request, RetentionChange, Step, TransferId};
+use candor_mail::{AccountId, PutBackIds, Request, RetentionChange, Step, TransferId};
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
 use candor_protocol::MailService;
 use candor_service::HostService;
@@ -16,8 +16,8 @@ pub(super) struct Fenced {
     run: TransferId,
     /// Its messages go to no folder, but to what the account's legal hold keeps.
     is_for_hold: bool,
-    /// The account notes its message under this id.
-    noted_as: Option<PutBackId>,
+    /// The account notes its message under these ids.
+    noted_as: Option<PutBackIds>,
 }
 
 impl Fenced {
@@ -54,7 +54,7 @@ impl Fenced {
         }
     }
 
-    pub fn noting(&self, noted_as: Option<PutBackId>) -> Self {
+    pub fn noting(&self, noted_as: Option<PutBackIds>) -> Self {
         Self {
             noted_as,
             ..self.clone()
@@ -89,10 +89,10 @@ impl MailService for Fenced {
                 false => Change::Transfer {
                     transfer: self.run,
                     step: match self.noted_as {
-                        Some(id) => Step::PutBackAndNote {
+                        Some(ids) => Step::PutBackAndNote {
                             folder,
                             message,
-                            id,
+                            ids,
                         },
                         None => Step::PutBack { folder, message },
                     },

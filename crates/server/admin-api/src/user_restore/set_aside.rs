@@ -227,22 +227,26 @@ async fn put_back_account(
         homes: &homes,
         with_expiry: &with_expiry,
     };
-    let mut verdicts = match order.with_deleted || is_made_anew {
-        true => BTreeMap::from_iter(missing.iter().map(|it| (place(it), Verdict::Lost))),
-        false => deleted::judge(&mut then, &sides, &missing).await?,
+    let all_lost = || BTreeMap::from_iter(missing.iter().map(|it| (place(it), Verdict::Lost)));
+    let verdicts = match is_made_anew {
+        true => all_lost(),
+        false => match deleted::judge(&mut then, &sides, &missing).await {
+            // Here verdicts only tell equal messages apart, so a damaged record must keep no mail out.
+            Err(_) if order.with_deleted => all_lost(),
+            verdicts => verdicts?,
+        },
     };
     let mut wanted = missing.clone();
-    wanted.retain(|it| verdicts[&place(it)] != Verdict::Deleted);
+    wanted.retain(|it| order.with_deleted || verdicts[&place(it)] != Verdict::Deleted);
     let notes = put_back_notes(&mut then, &mut now, &wanted).await?;
     let notes = BTreeMap::from_iter(wanted.iter().map(|it| place(it)).zip(notes));
     let note = |it: &Message| notes.get(&place(it)).cloned().unwrap_or_default();
-    wanted.retain(|it| note(it).is_saved);
-    verdicts.extend(deleted::judge_returned(&sides, &wanted));
-    let verdict = |it: &Message| verdicts[&place(it)];
+    let judge_returned = deleted::judge_returned(&sides);
+    let verdict = |it: &Message| judge_returned(it, note(it).returned, verdicts[&place(it)]);
     // What an earlier run has put back must not stand for a message that it left out.
-    missing.sort_by_key(|it| (!note(it).is_saved, verdict(it)));
+    missing.sort_by_key(|it| (!note(it).is_saved(), verdict(it)));
     // Only a message that the database has had can have been moved there.
-    let rank = |it: &Message| Reverse((note(it).is_saved, verdict(it)));
+    let rank = |it: &Message| Reverse((note(it).is_saved(), verdict(it)));
     let mut gone = find_gone_among(
         missing,
         (&mut then, &old),
@@ -319,7 +323,7 @@ async fn put_back_account(
                 let unsent = Vec::from_iter(&unsent);
                 let notes = put_back_notes(&mut then, &mut now, &unsent).await?;
                 for (message, note) in unsent.into_iter().zip(notes) {
-                    if note.is_saved && !report.takes(order, Verdict::Deleted) {
+                    if !report.takes(order, judge_returned(message, note.returned, Verdict::Lost)) {
                         continue;
                     }
                     let saving = async {
@@ -337,11 +341,20 @@ async fn put_back_account(
             }
             // Nothing records that an operator has destroyed it.
             AccountPart::HiddenMail => {
-                for gone in hidden::find_gone((&mut then, &old), (&mut now, &present)).await? {
-                    if gone.is_kept_by_hold() {
-                        held.push(gone);
-                    } else if is_made_anew || report.takes(order, Verdict::Undecided) {
-                        let saving = gone.put_back(&service, &budget, user, &mut then);
+                let mut hidden = hidden::find_gone((&mut then, &old), (&mut now, &present)).await?;
+                held.extend(hidden.extract_if(.., |it| it.is_kept_by_hold()));
+                let messages = Vec::from_iter(hidden.iter().map(|it| &it.message));
+                let notes = put_back_notes(&mut then, &mut now, &messages).await?;
+                let verdict = match is_made_anew {
+                    true => Verdict::Lost,
+                    false => Verdict::Undecided,
+                };
+                for (gone, note) in hidden.iter().zip(notes) {
+                    if report.takes(order, judge_returned(&gone.message, note.returned, verdict)) {
+                        let saving = async {
+                            let service = note.service(&service)?;
+                            gone.put_back(&service, &budget, user, &mut then).await
+                        };
                         report.count(order, &gone.message, saving).await?;
                     }
                 }

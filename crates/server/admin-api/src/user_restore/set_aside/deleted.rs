@@ -3,6 +3,7 @@
 //! | the message | verdict |
 //! |---|---|
 //! | was put back before, or is in a place that both sides had | deleted, but undecided if that folder may have been Trash or Junk in the database, and is not in the copy |
+//! | equals one that was put back from another copy since the parting | as above if it is the only such message, and belongs in that folder. Otherwise it is not lost |
 //! | has no record to tell when it was stored | undecided |
 //! | was stored after the parting | lost |
 //! | cannot have been in a place that the database has emptied, other than Trash or Junk | lost: it was copied, or saved from there |
@@ -13,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, FolderId, IdsGiven, Query, Uid, Uses, can_expire};
 
+use super::past_events::Returned;
 use super::undone::Sides;
 use crate::ApiError;
-use crate::user_restore::comparing::{outline, place};
+use crate::user_restore::comparing::outline;
 use crate::user_restore::folders::expiring;
 use crate::user_restore::reader::{Inventory, Message, Places, Reader, unexpected};
 
@@ -84,20 +86,31 @@ pub(super) async fn judge(
         .collect())
 }
 
-/// Of messages that an earlier run has put back, by folder and UID.
+/// What becomes of a message's `verdict`, given what earlier runs have put back.
 pub(super) fn judge_returned(
     sides: &Sides<'_>,
-    returned: &[&Message],
-) -> BTreeMap<(u32, Uid), Verdict> {
-    let (expired_then, maybe_expired) = (expiring(sides.old), may_have_expired(sides));
-    let verdict = |folder| {
-        let is_safe = (sides.homes.get(folder)).is_some_and(|it| !maybe_expired.contains(it));
-        match is_safe || expired_then.contains_key(folder) {
-            true => Verdict::Deleted,
-            false => Verdict::Undecided,
+) -> impl Fn(&Message, Option<Returned>, Verdict) -> Verdict + use<> {
+    let (expired_then, homes) = (expiring(sides.old), sides.homes.clone());
+    let never_expired = &folder_ids(sides.present) - &may_have_expired(sides);
+    move |message, returned, verdict| {
+        let from = &message.folder.0;
+        let is_deleted =
+            |into: FolderId| never_expired.contains(&into.0) || expired_then.contains_key(from);
+        match returned {
+            None => verdict,
+            Some(Returned::Itself(into)) if is_deleted(into) => Verdict::Deleted,
+            Some(Returned::Itself(_)) => Verdict::Undecided,
+            Some(Returned::AnEqual(into))
+                if is_deleted(into)
+                    && (message.unfiled.is_some() || homes.get(from) == Some(&into.0)) =>
+            {
+                Verdict::Deleted
+            }
+            Some(Returned::AnEqual(_) | Returned::AnEqualOfSeveral) => {
+                verdict.max(Verdict::Undecided)
+            }
         }
-    };
-    BTreeMap::from_iter(returned.iter().map(|it| (place(it), verdict(&it.folder.0))))
+    }
 }
 
 /// For each of `messages` that was stored before the parting, in how many places the copy has it.

@@ -1,8 +1,10 @@
 //! What the live account has noted: which messages earlier runs put back, and where mail has expired.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use candor_mail::{Answer, MAX_PAST_EVENTS, PAST_EVENTS_LEVEL, PastEvent, PutBackId, Query};
+use candor_mail::{Answer, EventNote, FolderId, MAX_PAST_EVENTS, PAST_EVENTS_LEVEL, PastEvent};
+use candor_mail::{PutBackId, PutBackIds, Query};
+use candor_store::Epoch;
 
 use crate::ApiError;
 use crate::user_restore::fenced::Fenced;
@@ -11,24 +13,37 @@ use crate::user_restore::reader::{Inventory, Message, Reader, Unfiled, unexpecte
 #[derive(Clone, Default)]
 pub(super) struct PutBackNote {
     /// Absent if the database keeps no notes yet.
-    id: Option<PutBackId>,
-    /// An earlier run has put the message back.
-    pub is_saved: bool,
+    ids: Option<PutBackIds>,
+    pub returned: Option<Returned>,
     /// Why the message could not be read. Its note is then unknown.
     problem: Option<String>,
 }
 
+/// What an earlier run has put back, and into which of the present account's folders.
+#[derive(Clone, Copy)]
+pub(super) enum Returned {
+    Itself(FolderId),
+    /// It came from another copy, after this one had parted.
+    AnEqual(FolderId),
+    /// Likewise, but this copy has several for which it may stand.
+    AnEqualOfSeveral,
+}
+
 impl PutBackNote {
+    pub fn is_saved(&self) -> bool {
+        matches!(self.returned, Some(Returned::Itself(_)))
+    }
+
     /// What saves the message together with its note.
     pub fn service(&self, of_run: &Fenced) -> Result<Fenced, ApiError> {
         match &self.problem {
             Some(problem) => Err(ApiError::Archive(problem.clone())),
-            None => Ok(of_run.noting(self.id)),
+            None => Ok(of_run.noting(self.ids)),
         }
     }
 }
 
-/// One for each of the copy's `messages`. Two copies of one log give a message the same id.
+/// One for each of the copy's `messages`.
 pub(super) async fn put_back_notes(
     then: &mut Reader<'_>,
     now: &mut Reader<'_>,
@@ -39,30 +54,64 @@ pub(super) async fn put_back_notes(
     }
     let (timeline, mut notes) = (then.timeline().await?, Vec::new());
     for message in messages {
-        let mut hasher = blake3::Hasher::new();
-        for number in [timeline.0, message.folder.0, message.uid.0] {
-            hasher.update(&number.to_be_bytes());
-        }
-        if let Some(Unfiled::Outbox(id)) = message.unfiled {
-            hasher.update(&id.0);
-        }
         let mut note = PutBackNote::default();
         match then.digest(message).await {
-            Ok(digest) => {
-                note.id = (hasher.update(&digest).finalize().as_bytes().first_chunk())
-                    .copied()
-                    .map(PutBackId)
-            }
+            Ok(digest) => note.ids = Some(ids_of(message, timeline, &digest)),
             Err(error) => note.problem = Some(error.to_string()),
         }
         notes.push(note);
     }
-    let event = |note: &PutBackNote| note.id.map(PastEvent::PutBack);
-    let noted = noted_among(now, &Vec::from_iter(notes.iter().filter_map(event))).await?;
+    let all_ids = notes.iter().filter_map(|it| it.ids);
+    let events = all_ids.flat_map(|it| [it.of_place, it.of_content].map(PastEvent::PutBack));
+    let noted = noted_among(now, &Vec::from_iter(events)).await?;
+    let find = |id| noted.get(&PastEvent::PutBack(id)).copied();
+    let (mut equals, mut own_notes) = (HashMap::<_, u64>::new(), HashSet::new());
+    for ids in notes.iter().filter_map(|it| it.ids) {
+        *equals.entry(ids.of_content).or_default() += 1;
+        own_notes.extend(find(ids.of_place).map(|it| (ids.of_content, it)));
+    }
     for note in &mut notes {
-        note.is_saved = event(note).is_some_and(|it| noted.contains(&it));
+        let Some(ids) = note.ids else { continue };
+        let is_from_another_copy =
+            |it: EventNote| it.timeline > timeline && !own_notes.contains(&(ids.of_content, it));
+        note.returned = match (find(ids.of_place), find(ids.of_content)) {
+            (Some(own), _) => Some(Returned::Itself(own.folder)),
+            (None, Some(other)) if is_from_another_copy(other) => {
+                Some(match equals[&ids.of_content] {
+                    1 => Returned::AnEqual(other.folder),
+                    _ => Returned::AnEqualOfSeveral,
+                })
+            }
+            (None, _) => None,
+        };
     }
     Ok(notes)
+}
+
+/// Two copies of one log give a message the same ids. Copies of two timelines agree only on its content.
+fn ids_of(message: &Message, timeline: Epoch, digest: &[u8; 32]) -> PutBackIds {
+    let mut place = blake3::Hasher::new();
+    for number in [timeline.0, message.folder.0, message.uid.0] {
+        place.update(&number.to_be_bytes());
+    }
+    match message.unfiled {
+        Some(Unfiled::Outbox(id)) => _ = place.update(&id.0),
+        Some(Unfiled::Hidden(id)) => {
+            let (folder, uid) = id.former_place();
+            (place.update(&folder.0.to_be_bytes())).update(&uid.0.to_be_bytes());
+        }
+        None => {}
+    }
+    let mut content = blake3::Hasher::new();
+    content.update(&message.date.unix_seconds.to_be_bytes());
+    let [of_place, of_content] = [place, content].map(|mut it| {
+        let hash = it.update(digest).finalize();
+        PutBackId(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    });
+    PutBackIds {
+        of_place,
+        of_content,
+    }
 }
 
 /// The ids of the folders from which mail has ever expired.
@@ -75,7 +124,8 @@ pub(super) async fn folders_with_expiry(
     }
     let events = Vec::from_iter(present.folders.iter().map(|it| PastEvent::Expiry(it.id)));
     let noted = noted_among(now, &events).await?;
-    let folders = (present.folders.iter()).filter(|it| noted.contains(&PastEvent::Expiry(it.id)));
+    let folders =
+        (present.folders.iter()).filter(|it| noted.contains_key(&PastEvent::Expiry(it.id)));
     Ok(folders.map(|it| it.id.0).collect())
 }
 
@@ -87,8 +137,8 @@ async fn keeps_notes(now: &mut Reader<'_>) -> Result<bool, ApiError> {
 async fn noted_among(
     now: &mut Reader<'_>,
     events: &[PastEvent],
-) -> Result<HashSet<PastEvent>, ApiError> {
-    let mut noted = HashSet::new();
+) -> Result<HashMap<PastEvent, EventNote>, ApiError> {
+    let mut noted = HashMap::new();
     for some in events.chunks(MAX_PAST_EVENTS) {
         let Answer::PastEvents(found) = now.ask(Query::PastEvents(some.to_vec())).await? else {
             return Err(unexpected());
