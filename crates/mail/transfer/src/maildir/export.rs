@@ -15,7 +15,7 @@ use candor_mail::{INBOX, Namespace};
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
-use super::syncing::sync_tree;
+use super::syncing::{sync_parents, sync_tree};
 use super::uses::{self, SPECIAL_USES};
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
@@ -29,8 +29,6 @@ const MAX_FILE_NAME_BYTES: usize = 255;
 pub struct Draft {
     path: PathBuf,
     target: PathBuf,
-    /// How many of the folders above it had to be made.
-    new_parents: usize,
 }
 
 impl Draft {
@@ -43,14 +41,9 @@ impl Draft {
         let name = target.file_name().unwrap_or_default().to_string_lossy();
         let path = target.with_file_name(format!("{name}.unfinished-{}", std::process::id()));
         let parent = path.parent().unwrap_or(&path);
-        let new_parents = parent.ancestors().take_while(|it| !it.exists()).count();
         fs::create_dir_all(parent).map_err(Error::file(parent))?;
         (DirBuilder::new().mode(0o700).create(&path)).map_err(Error::file(&path))?;
-        Ok(Self {
-            path,
-            target,
-            new_parents,
-        })
+        Ok(Self { path, target })
     }
 
     pub fn path(&self) -> &Path {
@@ -75,8 +68,7 @@ impl Draft {
     fn rename(&self, sync: &(impl Fn(&Path) -> io::Result<()> + Sync)) -> io::Result<()> {
         sync_tree(&self.path, sync)?;
         fs::rename(&self.path, &self.target)?;
-        let parents = self.target.ancestors().skip(1);
-        parents.take(self.new_parents + 1).try_for_each(sync)
+        sync_parents(&self.target, sync)
     }
 }
 
@@ -296,16 +288,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_folder_that_an_export_gives_a_new_entry_is_synced() {
-        for failing in ["", "old", "old/a", "old/a/b"] {
+    fn each_folder_above_an_export_is_synced_though_an_earlier_try_made_it() {
+        for failing in ["old", "old/a", "old/a/b", "other"] {
             let root = tempfile::tempdir().unwrap();
-            fs::create_dir(root.path().join("old")).unwrap();
-            let draft = Draft::begin(&root.path().join("old/a/b/mail")).unwrap();
-            let sync = |it: &Path| match it == root.path().join(failing) {
+            let root = &root.path().canonicalize().unwrap();
+            fs::create_dir(root.join("old")).unwrap();
+            drop(Draft::begin(&root.join("old/a/b/mail")).unwrap());
+            let draft = Draft::begin(&root.join("old/a/b/mail")).unwrap();
+            let sync = |it: &Path| match it == root.join(failing) {
                 true => Err(io::Error::other("it failed")),
                 false => Ok(()),
             };
-            assert_eq!(draft.rename(&sync).is_ok(), failing.is_empty(), "{failing}");
+            assert_eq!(draft.rename(&sync).is_ok(), failing == "other", "{failing}");
+        }
+    }
+
+    #[test]
+    fn an_export_succeeds_inside_a_folder_that_may_only_be_written() {
+        for target in ["drop/mail", "drop/new/mail"] {
+            let root = tempfile::tempdir().unwrap();
+            let root = &root.path().canonicalize().unwrap();
+            fs::create_dir(root.join("drop")).unwrap();
+            // File modes would not stop root.
+            let sync = |it: &Path| match it == root.join("drop") {
+                true => Err(io::ErrorKind::PermissionDenied.into()),
+                false => Ok(()),
+            };
+            let draft = Draft::begin(&root.join(target)).unwrap();
+            draft.rename(&sync).unwrap();
         }
     }
 }

@@ -1,7 +1,11 @@
 //! Syncs an export file by file. Syncing its whole file system would wait for every other program's writes too.
 
+use std::io::ErrorKind::PermissionDenied;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io, thread};
+
+use rustix::fs::{Access, access, syncfs};
 
 /// Syncs that wait together share a commit of the file system's journal.
 const THREADS: usize = 64;
@@ -24,6 +28,30 @@ pub(super) fn sync_tree(
         }
     }
     sync_each(&batch, sync)
+}
+
+/// Calls `sync` for each folder above `root` in its file system. Any of them may have been made just
+/// now, by an earlier try or by another export.
+pub(super) fn sync_parents(root: &Path, sync: &impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    let root = root.canonicalize()?;
+    let device = root.metadata()?.dev();
+    for parent in root.ancestors().skip(1) {
+        if parent.metadata()?.dev() != device {
+            break;
+        }
+        match sync(parent) {
+            // No export of this user can have added to it.
+            Err(error)
+                if error.kind() == PermissionDenied
+                    && access(parent, Access::WRITE_OK).is_err() => {}
+            // A folder that may not be read can be synced only with its whole file system.
+            Err(error) if error.kind() == PermissionDenied => {
+                return Ok(syncfs(fs::File::open(&root)?)?);
+            }
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 fn sync_each(
