@@ -8,7 +8,7 @@ mod labels;
 mod limits;
 mod lost_timeline;
 mod many_packs;
-mod rig;
+pub(crate) mod rig;
 mod rules;
 mod steps;
 mod times;
