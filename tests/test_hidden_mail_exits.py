@@ -1,10 +1,11 @@
 """Hidden mail may be a message's last copy, so whatever puts an account's mail back must bring it too."""
 
 import contextlib
+import itertools
 
 from harness import mail
 from harness.archive import ArchiveCase, moment
-from harness.cluster import address
+from harness.cluster import PASSWORD, address
 from test_put_back import SetAsideCase
 
 USER = address(0)
@@ -47,6 +48,23 @@ class Restores(ArchiveCase):
             restored = self.cluster.command("user restore", USER, "--at", then)
             self.assertEqual((restored.returncode, "had hidden: 2" in restored.stdout), (0, is_first), restored)
             self.assertEqual(mail_after_an_expunge(self.cluster), WANTED)
+
+    def test_hidden_mail_whose_folder_is_over_a_limit_is_named_and_holds_back_no_other(self) -> None:
+        self.start(databases=1, users=1)
+        migrate_and_hide(self)
+        then = moment()
+        self.cluster.living().admin("DELETE", f"/v1/users/{USER}")
+        self.cluster.command("user add", USER, "--password", PASSWORD).check_returncode()
+        with contextlib.closing(self.cluster.living().imap(USER)) as session:
+            session.ok("CREATE Done")
+            numbers = itertools.count()
+            for depth in (200, 15, 0):
+                while session.run(f"CREATE {next(numbers)}{'/x' * depth}").status == "OK":
+                    pass
+            done = self.cluster.command("user restore", USER, "--at", then, "--same-owner", seconds=120)
+            self.assertIn("NOT RESTORED: hidden messages, 1 in all", done.stdout, done)
+            self.assertNotEqual(done.returncode, 0)
+            self.assertEqual(list(session.bodies("INBOX").values()), [KEPT, PURGED])
 
 
 class PuttingBack(SetAsideCase):

@@ -192,6 +192,39 @@ pub(super) async fn find_gone_among<'i, R: Ord>(
     Err(keeps_moving())
 }
 
+/// The outlines and digests of the live account's messages that look like one of `wanted`, in folders
+/// or also hidden. The account is listed again for those that a client has moved meanwhile.
+pub(super) async fn present_contents(
+    (now, present): (&mut Reader<'_>, &Inventory),
+    mut wanted: BTreeSet<(InternalDate, u64)>,
+    with_hidden: bool,
+) -> Result<BTreeSet<((InternalDate, u64), [u8; 32])>, ApiError> {
+    let (mut found, mut relisted) = (BTreeSet::new(), None);
+    for _ in 0..MAX_COMPARISONS {
+        let hidden = match with_hidden {
+            true => hidden::list(now).await?,
+            false => Vec::new(),
+        };
+        let in_folders = relisted.as_ref().unwrap_or(present).messages.values();
+        let all = in_folders.chain(hidden.iter().map(|it| &it.message));
+        let mut unsettled = BTreeSet::new();
+        for alike in all.filter(|it| wanted.contains(&outline(it))) {
+            match now.digest(alike).await {
+                Err(ApiError::Refused(Refusal::NoSuchMessage | Refusal::NoSuchFolder)) => {
+                    unsettled.insert(outline(alike))
+                }
+                digest => found.insert((outline(alike), digest?)),
+            };
+        }
+        if unsettled.is_empty() {
+            return Ok(found);
+        }
+        wanted = unsettled;
+        relisted = Some(now.inventory(present.shared.clone()).await?);
+    }
+    Err(keeps_moving())
+}
+
 pub(super) fn place(message: &Message) -> (u32, Uid) {
     (message.folder.0, message.uid)
 }

@@ -7,7 +7,7 @@ use candor_mail::{Address, Answer, Change, Flags, FolderId, Query, Refusal, Uid,
 use candor_mail::{RetentionAnswer, RetentionQuery};
 use candor_protocol::intake::Budget;
 
-use super::comparing::outline;
+use super::comparing::{outline, present_contents};
 use super::fenced::Fenced;
 use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
 use crate::ApiError;
@@ -46,11 +46,17 @@ impl Hidden {
             .await
         {
             Err(Refusal::FolderExists) => {}
+            Err(why @ Refusal::OverLimit(_)) => return Ok(Err(why)),
             created => {
                 created?;
-                service
+                match service
                     .change(user, Change::Subscribe { name: name() })
-                    .await?;
+                    .await
+                {
+                    // The message must not wait for room among the subscriptions.
+                    Err(Refusal::OverLimit(_)) => {}
+                    subscribed => _ = subscribed?,
+                }
             }
         }
         super::put_back(service, budget, (user, &self.folder), then, &self.message).await
@@ -67,26 +73,20 @@ pub(super) async fn find_gone(
     if hidden.is_empty() {
         return Ok(hidden);
     }
-    let still_hidden = list(now).await?;
-    let (mut alike_then, mut alike_now) =
-        (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    let outlines = hidden.iter().map(|it| outline(&it.message)).collect();
+    let mut known = present_contents((now, present), outlines, true).await?;
+    let mut alike_then = BTreeMap::<_, Vec<_>>::new();
     for message in old.messages.values() {
         alike_then
             .entry(outline(message))
             .or_default()
             .push(message);
     }
-    for message in (present.messages.values()).chain(still_hidden.iter().map(|it| &it.message)) {
-        alike_now.entry(outline(message)).or_default().push(message);
-    }
-    let (mut known, mut chosen, mut gone) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    let (mut chosen, mut gone) = (BTreeSet::new(), Vec::new());
     for candidate in hidden.into_iter().rev() {
         let key = outline(&candidate.message);
         for alike in alike_then.remove(&key).unwrap_or_default() {
             known.insert((key, then.digest(alike).await?));
-        }
-        for alike in alike_now.remove(&key).unwrap_or_default() {
-            known.insert((key, now.digest(alike).await?));
         }
         let digest = match then.digest(&candidate.message).await {
             // Putting it back reports the damage, and goes on with the others.

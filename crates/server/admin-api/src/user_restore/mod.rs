@@ -8,13 +8,14 @@ mod folders;
 mod hidden;
 mod outbox;
 pub(crate) mod reader;
+mod refused;
 mod revival;
 pub mod set_aside;
 mod source;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -36,6 +37,7 @@ use folders::{
     those_with_mail_first, uses_of,
 };
 use reader::{Inventory, Message, Reader};
+use refused::Refused;
 
 /// Bounds the memory, and spares runs through this node being [`Fenced`] off by each other.
 static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -73,6 +75,12 @@ pub struct UserRestored {
     /// What the account has lost, and this run did not bring back, in words.
     #[serde(default)]
     pub not_restored: Vec<String>,
+}
+
+impl UserRestored {
+    fn count(&mut self, message: &Message) {
+        (self.messages, self.bytes) = (self.messages + 1, self.bytes + message.bytes);
+    }
 }
 
 /// A restore, as it was asked for.
@@ -146,7 +154,7 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
     };
     let homes = homes(&old, &present, as_it_is_now);
     let gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
-    let budget = Budget::default();
+    let (budget, mut refused) = (Budget::default(), Refused::default());
     for folder in those_with_mail_first(&old.folders, &gone) {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
         let name = match as_it_is_now(folder) {
@@ -180,25 +188,12 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                 &folder.name
             }
         };
-        let mut refused = BTreeMap::<String, u64>::new();
+        let kind = format!("messages of {name:?}");
         for message in messages {
-            match put_back(&service, &budget, (user, name), &mut then, message).await? {
-                Ok(()) => {
-                    (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes)
-                }
-                Err(why) if spares_other_mail(&why) => {
-                    *refused.entry(why.to_string()).or_default() += 1
-                }
-                Err(why) => {
-                    return Err(ApiError::Archive(format!(
-                        "{why}. {} messages are back so far; run this again for the rest",
-                        done.messages
-                    )));
-                }
+            let saved = put_back(&service, &budget, (user, name), &mut then, message).await?;
+            if refused.is_saved(saved, &kind, &done)? {
+                done.count(message);
             }
-        }
-        for (why, count) in refused {
-            (done.not_restored).push(format!("messages of {name:?}, {count} in all: {why}"));
         }
     }
     // An account that has lived on has sent its redirects, and has its hidden mail unless that was to go.
@@ -223,9 +218,12 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
             }
             AccountPart::Outbox if has_broken_off => {
                 for message in outbox::find_gone(&mut then, (&mut now, &present)).await? {
-                    put_back(&service, &budget, (user, INBOX), &mut then, &message).await??;
-                    (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
-                    done.unsent_redirects += 1;
+                    let saved =
+                        put_back(&service, &budget, (user, INBOX), &mut then, &message).await?;
+                    if refused.is_saved(saved, "messages of the outbox", &done)? {
+                        done.count(&message);
+                        done.unsent_redirects += 1;
+                    }
                 }
             }
             AccountPart::Subscriptions if is_made_anew => {
@@ -250,17 +248,18 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
                 let mut hidden = hidden::find_gone((&mut then, &old), (&mut now, &present)).await?;
                 held.extend(hidden.extract_if(.., |it| it.is_kept_by_hold()));
                 for gone in hidden {
-                    gone.put_back(&service, &budget, user, &mut then).await??;
-                    (done.messages, done.bytes) =
-                        (done.messages + 1, done.bytes + gone.message.bytes);
-                    done.unhidden += 1;
+                    let saved = gone.put_back(&service, &budget, user, &mut then).await?;
+                    if refused.is_saved(saved, "hidden messages", &done)? {
+                        done.count(&gone.message);
+                        done.unhidden += 1;
+                    }
                 }
             }
             AccountPart::HeldMail if has_broken_off => {
                 if hidden::is_held(&mut now).await? {
                     for gone in &held {
-                        gone.keep_again(&service, &budget, user, &mut then)
-                            .await??;
+                        let saved = gone.keep_again(&service, &budget, user, &mut then).await?;
+                        refused.is_saved(saved, "messages that a legal hold had kept", &done)?;
                     }
                 } else if hidden::is_held(&mut then).await? {
                     done.not_restored.push(format!(
@@ -280,6 +279,7 @@ async fn restore(admin: Arc<Admin>, order: Order) -> Result<UserRestored, ApiErr
             | AccountPart::HeldMail => {}
         }
     }
+    done.not_restored.extend(refused.into_words());
     Ok(done)
 }
 
@@ -335,14 +335,6 @@ async fn restore_scripts(
         }
     }
     Ok(())
-}
-
-/// Whether other messages may be saved, after one was refused for that reason.
-fn spares_other_mail(refusal: &Refusal) -> bool {
-    matches!(
-        refusal,
-        Refusal::OverLimit(_) | Refusal::NoSuchFolder | Refusal::OnlyParent
-    )
 }
 
 /// The outer error is for reading the message, and the inner one for saving it.

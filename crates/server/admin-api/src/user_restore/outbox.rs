@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use candor_mail::{Answer, Flags, FolderId, Query, QueuedRedirect, Uid};
 
-use super::comparing::outline;
+use super::comparing::{outline, present_contents};
 use super::reader::{Inventory, Message, Reader, Unfiled, unexpected};
 use crate::ApiError;
 
@@ -14,8 +14,8 @@ pub(super) async fn find_gone(
     (now, present): (&mut Reader<'_>, &Inventory),
 ) -> Result<Vec<Message>, ApiError> {
     let mut causes = BTreeSet::from_iter(list(now).await?.iter().map(|it| it.redirect.cause));
-    let mut gone = Vec::new();
-    'queued: for queued in list(then).await? {
+    let mut unfiled = Vec::new();
+    for queued in list(then).await? {
         if queued.is_filed || !causes.insert(queued.redirect.cause) {
             continue;
         }
@@ -28,12 +28,16 @@ pub(super) async fn find_gone(
             date: queued.date,
             bytes: queued.bytes,
         };
-        for alike in (present.messages.values()).filter(|it| outline(it) == outline(&message)) {
-            if now.digest(alike).await? == then.digest(&message).await? {
-                continue 'queued;
-            }
+        unfiled.push(message);
+    }
+    let outlines = unfiled.iter().map(outline).collect();
+    let known = present_contents((now, present), outlines, false).await?;
+    let (alike, mut gone) = (BTreeSet::from_iter(known.iter().map(|it| it.0)), Vec::new());
+    for message in unfiled {
+        let key = outline(&message);
+        if !alike.contains(&key) || !known.contains(&(key, then.digest(&message).await?)) {
+            gone.push(message);
         }
-        gone.push(message);
     }
     Ok(gone)
 }

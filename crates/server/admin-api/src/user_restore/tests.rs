@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use candor_mail::{Account, InternalDate, Query, Request, Uid, UidSet, UidValidity, Uses};
 use candor_mail::{Flags, FolderId, INBOX, ListedName, LocalMail, ModSeq, NewMessage, Operation};
+use candor_mail::{Redirect, SendingId, Step, TransferId};
 
 use super::reader::{Inventory, Places};
 use super::*;
@@ -136,7 +137,13 @@ impl Mailbox {
             let (name, uses) = (name.into(), Uses::NONE);
             mailbox.change(Change::CreateFolder { name, uses });
         }
-        let message = NewMessage {
+        let (folder, message) = (INBOX.into(), Self::message());
+        mailbox.change(Change::Append { folder, message });
+        mailbox
+    }
+
+    fn message() -> NewMessage {
+        NewMessage {
             prefix: Bytes::new(),
             uploaded: None,
             last_piece: "mail".into(),
@@ -147,10 +154,7 @@ impl Mailbox {
                 unix_seconds: 1,
                 zone_minutes: 0,
             },
-        };
-        let folder = INBOX.into();
-        mailbox.change(Change::Append { folder, message });
-        mailbox
+        }
     }
 
     fn address() -> Address {
@@ -283,4 +287,89 @@ async fn a_message_that_is_moved_just_before_it_is_compared_is_found_again() {
     let gone = find_gone((&mut past, &old), (&mut live, &present), &homes).await;
     assert!((gone.unwrap().iter().map(|it| it.folder)).eq([then.id("Lost")]));
     assert!(moves.is_empty());
+}
+
+/// Whether `find_gone` finds the message of `then`, which `now` has and moves twice just as it is read.
+async fn is_gone_while_it_moves(
+    then: Mailbox,
+    find_gone: impl AsyncFn(&mut Reader<'_>, &Inventory, &mut Reader<'_>, &Inventory) -> usize,
+) -> bool {
+    let now = Mailbox::new(&["A", "B"]);
+    let mut moves = vec![("A", "B"), (INBOX, "A")];
+    let mut ask_now = |query: Query| {
+        if let Some((from, to)) = moves.pop_if(|_| matches!(query, Query::Content { .. })) {
+            now.copy(from, to, true);
+        }
+        now.try_to_ask(Operation::Query(query))
+    };
+    let mut ask_then = |it| Ok(then.query(it));
+    let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
+    let old = past.inventory(Places::new()).await.unwrap();
+    let present = live.inventory(Places::new()).await.unwrap();
+    let gone = find_gone(&mut past, &old, &mut live, &present).await;
+    assert!(moves.is_empty());
+    gone > 0
+}
+
+#[tokio::test]
+async fn hidden_mail_is_found_in_a_folder_though_it_moves() {
+    let then = Mailbox::new(&[]);
+    let step = |step| {
+        let transfer = TransferId(1);
+        then.change(Change::Transfer { transfer, step })
+    };
+    step(Step::Begin {
+        name: "Old".into(),
+        seen: None,
+        uid_validity: UidValidity(7),
+        is_validity_shared: false,
+        is_vouched_for: true,
+    });
+    let names = vec!["Old".into()];
+    let Answer::Origins(origins) = then.query(Query::Origins { names }) else {
+        panic!("no folder");
+    };
+    let (folder, messages) = (
+        origins[0].folder.id,
+        vec![(Uid(1), ModSeq(2), Mailbox::message())],
+    );
+    step(Step::Add { folder, messages });
+    let (name, uids) = ("Old".into(), vec![Uid(1)]);
+    step(Step::Hide { folder, name, uids });
+    step(Step::Finish {
+        folder,
+        uid_next: Uid(2),
+        highest_modseq: ModSeq(3),
+        has_own_modseqs: false,
+    });
+    let (folder, uids) = (then.id(INBOX), UidSet::from_iter([1]));
+    then.change(Change::Remove { folder, uids });
+    let is_gone = is_gone_while_it_moves(then, async |then, old, now, present| {
+        (hidden::find_gone((then, old), (now, present))
+            .await
+            .unwrap())
+        .len()
+    });
+    assert!(!is_gone.await);
+}
+
+#[tokio::test]
+async fn mail_of_the_outbox_is_found_in_a_folder_though_it_moves() {
+    let then = Mailbox::new(&[]);
+    let redirect = Redirect {
+        id: SendingId([1; 16]),
+        cause: [1; 16],
+        sender: String::new(),
+        to: "far@example.test".into(),
+        since_unix_seconds: None,
+    };
+    then.change(Change::File {
+        filings: Vec::new(),
+        redirects: vec![redirect],
+        message: Mailbox::message(),
+    });
+    let is_gone = is_gone_while_it_moves(then, async |then, _, now, present| {
+        (outbox::find_gone(then, (now, present)).await.unwrap()).len()
+    });
+    assert!(!is_gone.await);
 }

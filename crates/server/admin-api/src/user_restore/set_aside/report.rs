@@ -7,7 +7,7 @@ use super::PutBack;
 use super::deleted::Verdict;
 use crate::ApiError;
 use crate::user_restore::reader::Message;
-use crate::user_restore::spares_other_mail;
+use crate::user_restore::refused::spares_other_mail;
 
 #[derive(Serialize, Deserialize)]
 pub struct PutBackReport {
