@@ -140,6 +140,46 @@ class LaterAccountsAndNames(LockoutCase):
         self.assertEqual(self.login_result(EVE), "CONTACTADMIN")
 
 
+class NamesInOtherDatabases(RestoreCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start(databases=2, users=1)
+        by_database: dict[int, list[str]] = {0: [], 1: []}
+        for name in (f"name{it}@example.test" for it in range(10)):
+            self.add_account(name)
+            by_database[self.cluster.database_of(name)].append(name)
+        self.first = by_database[0][0]
+        self.free_name, self.neighbour = by_database[1][:2]
+        self.order("user delete", self.free_name)
+
+    def test_a_later_rename_and_growth_hide_no_new_password(self) -> None:
+        before = self.archived_moment()
+        self.order("user passwd", self.neighbour, "--password", NEW_PASSWORD)
+        self.order("user rename", self.first, self.free_name)
+        self.order("database grow", "--to", 3)
+        self.replace_cluster("new", "--at", before)
+        self.assertIn(f"{self.neighbour} is now suspended", self.confirm())
+        self.assertEqual(self.login_result(self.neighbour), "CONTACTADMIN")
+
+    def test_a_suspension_binds_a_later_name(self) -> None:
+        before = self.archived_moment()
+        self.order("user rename", self.first, self.free_name)
+        self.order("user suspend", self.free_name)
+        self.replace_cluster("new", "--at", before)
+        self.add_account(self.free_name)
+        self.confirm()
+        self.assertEqual(self.login_result(self.free_name), "CONTACTADMIN")
+
+    def test_an_account_waits_if_its_name_has_gone_to_another(self) -> None:
+        self.order("user rename", self.first, self.free_name)
+        before = self.archived_moment()
+        self.order("user rename", self.free_name, self.first)
+        self.order("alias delete", self.free_name)
+        self.add_account(self.free_name)
+        self.replace_cluster("new", "--at", before)
+        self.assertIn(f"rename from {self.free_name}", self.confirm())
+
+
 class Forced(LockoutCase, SetAsideCase):
     uses_etcd = True
 

@@ -216,16 +216,50 @@ impl<'a> Latest<'a> {
         self.read(home, |it| AccountState::read(it, address)).await
     }
 
-    async fn alias_at(&mut self, address: &Address) -> Result<Option<Alias>, ArchiveError> {
-        let home = self.home_of(address).await?;
+    /// The address may be any database's.
+    async fn state_anywhere(
+        &mut self,
+        address: &Address,
+    ) -> Result<Option<AccountState>, ArchiveError> {
+        let home = self.home_of_any(address).await?;
+        self.read(home, |it| AccountState::read(it, address)).await
+    }
+
+    async fn alias_anywhere(&mut self, address: &Address) -> Result<Option<Alias>, ArchiveError> {
+        let home = self.home_of_any(address).await?;
         self.read(home, |it| alias_at(it, address)).await
     }
 
+    /// The address must be one that the database has had.
     async fn home_of(&mut self, address: &Address) -> Result<DatabaseId, ArchiveError> {
-        let (mut database, mut number) = (self.database, None);
-        if self.begins_at_first_homes {
-            database = Layout::first_home(address.slot().0, self.history.description().databases);
-        }
+        let start = match self.begins_at_first_homes {
+            true => self.first_home(address),
+            false => self.database,
+        };
+        self.follow_handovers(address, start).await
+    }
+
+    async fn home_of_any(&mut self, address: &Address) -> Result<DatabaseId, ArchiveError> {
+        let knows_slot = !self.begins_at_first_homes
+            && (self.read(self.database, slots).await?)
+                .is_some_and(|it| it.find(address.slot()).1.handover.is_some());
+        let start = match knows_slot {
+            true => self.database,
+            false => self.first_home(address),
+        };
+        self.follow_handovers(address, start).await
+    }
+
+    fn first_home(&self, address: &Address) -> DatabaseId {
+        Layout::first_home(address.slot().0, self.history.description().databases)
+    }
+
+    async fn follow_handovers(
+        &mut self,
+        address: &Address,
+        mut database: DatabaseId,
+    ) -> Result<DatabaseId, ArchiveError> {
+        let mut number = None;
         loop {
             let table = self.read(database, slots).await?;
             let state = table.map(|it| it.find(address.slot()).1);

@@ -121,7 +121,9 @@ async fn compare(
         };
         let (then, now) = (then.as_ref(), now.as_ref());
         if then.is_none() && now.is_none() {
-            let orders = orders_for_name(restored, &mut latest, address).await?;
+            let orders = orders_for_name(restored, &mut latest, address).await;
+            // Damage in another database must not hide the orders of this one's accounts.
+            let orders = unless_damaged(orders)?.unwrap_or(vec![Safeguard::Unknown]);
             undone
                 .for_names
                 .extend(orders.into_iter().map(|it| (address.clone(), it)));
@@ -138,7 +140,8 @@ async fn compare(
                 other.is_given_up,
             );
             for order in orders {
-                if !is_harmless_rename(&mut latest, address, then, &order).await? {
+                let is_harmless = is_harmless_rename(&mut latest, address, then, &order).await;
+                if unless_damaged(is_harmless)? != Some(true) {
                     undone.for_accounts.insert((address.clone(), order));
                 }
             }
@@ -154,14 +157,14 @@ async fn orders_for_name(
     name: &Address,
 ) -> Result<Vec<Safeguard>, ArchiveError> {
     let alias = latest
-        .alias_at(name)
+        .alias_anywhere(name)
         .await?
         .filter(|it| it.claimed_at.is_some());
     let Some(alias) = alias.filter(|_| restored.read(|it| alias_at(it, name)).flatten().is_none())
     else {
         return Ok(Vec::new());
     };
-    let holder = latest.state_of(&alias.account).await?;
+    let holder = latest.state_anywhere(&alias.account).await?;
     let holder = holder.filter(|it| it.profile.naming.name.as_ref() == Some(name));
     Ok(AccountState::orders_between(None, holder.as_ref()))
 }
@@ -177,10 +180,11 @@ async fn is_harmless_rename(
         return Ok(false);
     };
     let name = then.profile.naming.name.as_ref().unwrap_or(address);
-    Ok(match latest.alias_at(name).await? {
+    Ok(match latest.alias_anywhere(name).await? {
         Some(alias) => alias.account == *address,
         None => {
-            then.profile.account.password_hash != EXTERNAL && latest.state_of(name).await?.is_none()
+            then.profile.account.password_hash != EXTERNAL
+                && latest.state_anywhere(name).await?.is_none()
         }
     })
 }
