@@ -11,3 +11,6 @@
 **Cost.** One listing for each repeat.
 
 **Test.** `a_message_that_is_moved_just_before_it_is_compared_is_found_again`.
+
+**Again,** where hidden mail and mail of the outbox are compared with the live account. The tester of this fix found that by reading. Both now list the account again in the same way
+(`hidden_mail_is_found_in_a_folder_though_it_moves`, `mail_of_the_outbox_is_found_in_a_folder_though_it_moves`).

@@ -13,7 +13,7 @@ unless it could expire in the copy too. A message that was put back is judged li
 **Not chosen.** Calling all missing mail undecided in a cluster that has ever had a rule of expiry. `--with-undecided` would then return all deleted mail.
 
 **Cost.** About 20 bytes for each message that is put back and each folder with expiry, until the account is deleted. Each run, a dry one too, reads every message that it may put back, to hash it. That was not timed.
-Expiry and runs before `upgrade finish` leave no note. Hidden mail gets none, and stays undecided.
+Expiry and runs before `upgrade finish` leave no note.
 
 **Tests.** `test_mail_that_expired_under_any_name_is_undecided_after_a_second_exemption`, `test_a_second_run_does_not_return_what_was_put_back_and_then_deleted`,
 `test_a_second_run_does_not_double_what_was_put_back_and_then_moved`.

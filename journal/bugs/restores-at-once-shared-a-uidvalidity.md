@@ -13,7 +13,28 @@ If another cluster has the step, the restore waits for the next. A step is reser
 
 **Cost.** One conditional write and at most one read for each database, an object of 32 bytes for each step, and up to 8 seconds for each step that is taken.
 
-**What cannot be fixed.** Two restores from an archive that takes no writes, or from two copies of one, have the same input and no way to hear of each other.
-Refusing would keep the mail from its owners, so the restore goes on. It says so if its write failed. Earlier releases reserve nothing.
-
 **Test.** `test_restores_that_run_at_once_show_different_uid_validities`.
+
+## If one of them cannot write
+
+**What broke.** A restore that could not write took the step of its clock, and one that could then reserved the same step.
+
+**Fix.** A step is reserved 8 steps ahead of the clock. A restore that cannot write takes the step of its clock only if it does not find that reserved. So the reservation is there about a minute before it is looked for.
+That holds unless the writer's clock is about a minute behind the other's.
+
+**Cost.** One more read for each database of a restore that cannot write. A restore from a read-only copy of the archive that lacks the reservation can meet or fall below its values for 72 seconds, and no longer for 8.
+
+**Test.** `a_restore_that_cannot_write_shares_no_step_with_one_that_can`.
+
+## What cannot be fixed
+
+Two restores of which neither can write, or which read two copies of an archive, have the same input and no way to hear of each other. They can differ only by chance, and too few bits are spare for that.
+
+| option | why not |
+|---|---|
+| Refuse unless the step is reserved | The help of 658b3b48 says of the archive "It is only read", so restores with read-only credentials must keep working. It would stop every such restore, in an emergency, for a clash that needs two within 8 seconds. Two writable copies would still clash |
+| Even steps for writers, and odd ones for the others | Two that cannot write still clash, and every restore would wait twice as long at its end |
+| A lock on the machine | Restores that serve clients run on different machines |
+
+These three were reasoned, and only the fix above was built. The restore goes on, and says so if its write failed. Earlier releases reserve nothing.
+`two_restores_that_cannot_write_share_no_step` shows it, and is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_a_folder_that_is_refused_for_good_holds_back_no_later_one`.
+
+**Again,** for mail of the outbox, hidden mail and what a hold had kept. The tester of this fix found that by reading. All four kinds now pass through `user_restore::refused`
+(`test_hidden_mail_whose_folder_is_over_a_limit_is_named_and_holds_back_no_other`).
