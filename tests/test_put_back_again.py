@@ -32,7 +32,8 @@ class PutBackAgain(SetAsideCase):
         self.assertEqual((done.returncode, "1 left out as undecided" in done.stdout), (1, True), done.stdout)
 
     def test_mail_that_expired_after_its_return_is_undecided_though_the_folders_name_is_used_again(self) -> None:
-        self.lose_and_force(lambda: (self.deliver(ANN, "wanted"), self.do("CREATE Kept", "SELECT INBOX", "MOVE 1 Kept")))
+        filing = ("CREATE Kept", "SELECT INBOX", "MOVE 1 Kept")
+        self.lose_and_force(lambda: (self.deliver(ANN, "wanted"), self.do(*filing)))
         self.put_back()
         self.succeed("database confirm-accounts", 0)
         self.succeed("user special-use", ANN, "Kept", "junk")

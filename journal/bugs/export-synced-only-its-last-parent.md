@@ -10,8 +10,6 @@
 
 **Cost.** One sync for each.
 
-**Test.** `each_folder_that_an_export_gives_a_new_entry_is_synced`.
-
 **Again,** from the same tester's reading. A retry found the parents that a failed try had made, and so did not sync them. And the sync of a folder that may be written but not read failed the export after its rename.
 Now an export syncs every folder above it in its file system. Such a folder cannot be opened, so there it syncs the whole file system, and [waits for other programs' writes](export-waited-for-the-whole-disk.md).
-The tests are `each_folder_above_an_export_is_synced_though_an_earlier_try_made_it`, which replaces the one above, and `an_export_succeeds_inside_a_folder_that_may_only_be_written`.
+The tests are `each_folder_above_an_export_is_synced_though_an_earlier_try_made_it` and `a_parent_that_may_only_be_written_is_synced_with_its_file_system`.

@@ -15,7 +15,7 @@ use candor_mail::{INBOX, Namespace};
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
 use super::index_log::{INDEX_LOG, empty_log};
-use super::syncing::{sync_parents, sync_tree};
+use super::syncing::{sync_file_system, sync_parents, sync_tree};
 use super::uses::{self, SPECIAL_USES};
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
@@ -68,7 +68,7 @@ impl Draft {
     fn rename(&self, sync: &(impl Fn(&Path) -> io::Result<()> + Sync)) -> io::Result<()> {
         sync_tree(&self.path, sync)?;
         fs::rename(&self.path, &self.target)?;
-        sync_parents(&self.target, sync)
+        sync_parents(&self.target, sync, sync_file_system)
     }
 }
 
@@ -300,22 +300,6 @@ mod tests {
                 false => Ok(()),
             };
             assert_eq!(draft.rename(&sync).is_ok(), failing == "other", "{failing}");
-        }
-    }
-
-    #[test]
-    fn an_export_succeeds_inside_a_folder_that_may_only_be_written() {
-        for target in ["drop/mail", "drop/new/mail"] {
-            let root = tempfile::tempdir().unwrap();
-            let root = &root.path().canonicalize().unwrap();
-            fs::create_dir(root.join("drop")).unwrap();
-            // File modes would not stop root.
-            let sync = |it: &Path| match it == root.join("drop") {
-                true => Err(io::ErrorKind::PermissionDenied.into()),
-                false => Ok(()),
-            };
-            let draft = Draft::begin(&root.join(target)).unwrap();
-            draft.rename(&sync).unwrap();
         }
     }
 }

@@ -32,7 +32,11 @@ pub(super) fn sync_tree(
 
 /// Calls `sync` for each folder above `root` in its file system. Any of them may have been made just
 /// now, by an earlier try or by another export.
-pub(super) fn sync_parents(root: &Path, sync: &impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+pub(super) fn sync_parents(
+    root: &Path,
+    sync: &impl Fn(&Path) -> io::Result<()>,
+    sync_file_system: impl FnOnce(&Path) -> io::Result<()>,
+) -> io::Result<()> {
     let root = root.canonicalize()?;
     let device = root.metadata()?.dev();
     for parent in root.ancestors().skip(1) {
@@ -45,13 +49,15 @@ pub(super) fn sync_parents(root: &Path, sync: &impl Fn(&Path) -> io::Result<()>)
                 if error.kind() == PermissionDenied
                     && access(parent, Access::WRITE_OK).is_err() => {}
             // A folder that may not be read can be synced only with its whole file system.
-            Err(error) if error.kind() == PermissionDenied => {
-                return Ok(syncfs(fs::File::open(&root)?)?);
-            }
+            Err(error) if error.kind() == PermissionDenied => return sync_file_system(&root),
             synced => synced?,
         }
     }
     Ok(())
+}
+
+pub(super) fn sync_file_system(of: &Path) -> io::Result<()> {
+    Ok(syncfs(fs::File::open(of)?)?)
 }
 
 fn sync_each(
@@ -71,6 +77,20 @@ fn sync_each(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_parent_that_may_only_be_written_is_synced_with_its_file_system() {
+        let root = tempfile::tempdir().unwrap();
+        let export = root.path().join("drop/new/mail");
+        fs::create_dir_all(&export).unwrap();
+        // File modes would not stop root.
+        let sync = |it: &Path| match it.ends_with("drop") {
+            true => Err(PermissionDenied.into()),
+            false => Ok(()),
+        };
+        assert!(sync_parents(&export, &sync, |_| Ok(())).is_ok());
+        assert!(sync_parents(&export, &sync, |_| Err(io::Error::other("it failed"))).is_err());
+    }
 
     #[test]
     fn a_failure_at_any_file_or_folder_fails_the_whole() {
