@@ -1,7 +1,8 @@
-"""A command with `--wait` outlasts a time in which no node answers."""
+"""A command with `--wait` ends when its work has, and outlasts a time in which no node answers."""
 
 import signal
 import subprocess
+import threading
 
 from harness.cluster import CANDOR, Node
 from harness.node_disks import NodeDisksCase
@@ -47,3 +48,31 @@ class Restart(NodeDisksCase):
         joining.fault("rates", rates={"drop": 1.0}, files=["pages"])
         self.watch_across_a_restart("database", "move", 0, "--from", holders[-1], "--to", joining.id)
         self.assertIn(joining.id, [it["node"] for it in self.copies()])
+
+
+class SharedStatus(NodeDisksCase):
+    def test_disk_retire_does_not_go_by_a_status_from_before_its_order(self) -> None:
+        """Above 16 nodes, those who ask at about the same time get the same status."""
+        self.start(nodes=17, databases=1, users=1, disks=2, cache_mib=4).wait_healthy()
+        self.node, stopping = self.cluster.node(1), threading.Event()
+
+        def keep_asking() -> None:
+            while not stopping.wait(0.01):
+                self.node.status()
+
+        asker = threading.Thread(target=keep_asking)
+        asker.start()
+        self.addCleanup(asker.join)
+        self.addCleanup(stopping.set)
+        for copy in self.copies():
+            order = ("disk retire", "--node", copy["node"], "--disk", copy["disk"], "--wait")
+
+            def answer(order: tuple = order) -> str | None:
+                result = self.cluster.command(*order, seconds=120)
+                if "left short" in result.stderr:
+                    return None
+                self.assertEqual(result.returncode, 0, result.stderr)
+                return result.stdout
+
+            said = wait_until(answer, self.describe, 120, pause=0.2)
+            self.assertIn("retired", said.splitlines()[-1])

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use candor_admin_api::overview::describe_disk;
 use candor_admin_api::status::{ClusterStatus, CopyState};
-use candor_host::{DiskNumber, DiskState};
+use candor_host::{DiskNumber, DiskState, FIRST_DISK};
 use candor_process::say;
 use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::Client;
-use super::watching::poll_status;
+use super::watching::{outlast_old_status, poll_status};
 use super::words::count;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -74,10 +75,15 @@ impl Order {
         if !self.wait {
             return Ok(());
         }
+        outlast_old_status("the order", client).await?;
+        let goal = match verb {
+            "add" | "replace" => DiskState::InUse,
+            _ => DiskState::Retired,
+        };
         let mut told = String::new();
         loop {
             let status = poll_status("the order", client).await?;
-            let (progress, is_done) = progress(&status, node, disk);
+            let (progress, is_done) = progress(&status, node, disk, goal)?;
             if progress != told {
                 say(&progress);
                 told = progress;
@@ -90,32 +96,42 @@ impl Order {
     }
 }
 
-fn progress(status: &ClusterStatus, node: NodeId, disk: DiskNumber) -> (String, bool) {
+/// With whether the disk has reached the `goal`.
+fn progress(
+    status: &ClusterStatus,
+    node: NodeId,
+    number: DiskNumber,
+    goal: DiskState,
+) -> anyhow::Result<(String, bool)> {
     let Some(own) = status.nodes.iter().find(|it| it.id == node && it.up) else {
-        return (
-            format!("Node {node} is down. It goes on when it is back."),
-            false,
+        let line = format!("Node {node} is down. It goes on when it is back.");
+        return Ok((line, false));
+    };
+    let Some(disk) = own.disks.iter().find(|it| it.disk == number) else {
+        ensure!(
+            own.disks.is_empty() && number == FIRST_DISK && goal == DiskState::InUse,
+            "node {node} no longer lists disk {number}. Check that its data_dir is mounted"
         );
+        return Ok((only_disk(node), true));
     };
-    let Some(disk) = own.disks.iter().find(|it| it.disk == disk) else {
-        return (only_disk(node), true);
+    let line = describe_disk(node, disk);
+    let heads_for = match disk.state {
+        DiskState::InUse | DiskState::Filling => DiskState::InUse,
+        DiskState::Retiring | DiskState::Retired => DiskState::Retired,
     };
+    ensure!(heads_for == goal, "the order no longer stands. {line}");
     let copies = status.databases.iter().flat_map(|it| &it.copies);
     let unwell = copies.filter(|it| it.node == node && it.state != CopyState::Healthy);
-    let (line, unwell) = (describe_disk(node, disk), unwell.count() as u64);
-    match unwell {
-        0 => (
-            line,
-            matches!(disk.state, DiskState::InUse | DiskState::Retired),
-        ),
-        _ => (
-            format!(
-                "{line} The node is catching up on {}.",
-                count(unwell, "database")
-            ),
-            false,
-        ),
-    }
+    Ok(match unwell.count() as u64 {
+        0 => (line, disk.state == goal),
+        unwell => {
+            let databases = count(unwell, "database");
+            (
+                format!("{line} The node is catching up on {databases}."),
+                false,
+            )
+        }
+    })
 }
 
 async fn list(client: &Client) -> anyhow::Result<()> {

@@ -10,7 +10,7 @@ use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::Client;
-use super::watching::poll_status;
+use super::watching::{outlast_old_status, poll_status};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
@@ -50,6 +50,7 @@ impl Arguments {
         if !self.wait {
             return Ok(());
         }
+        outlast_old_status("the move", client).await?;
         let mut told = None;
         loop {
             tokio::time::sleep(POLL_EVERY).await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use candor_admin_api::max_status_age;
 use candor_admin_api::status::ClusterStatus;
 use candor_process::complain;
 
@@ -25,4 +26,11 @@ pub async fn poll<T>(work: &str, look: impl AsyncFn() -> anyhow::Result<T>) -> a
 
 pub async fn poll_status(work: &str, client: &Client) -> anyhow::Result<ClusterStatus> {
     poll(work, async || client.read(&["status"], &()).await).await
+}
+
+/// The nodes of a large cluster give many callers one status. After this, none is from before the call.
+pub async fn outlast_old_status(work: &str, client: &Client) -> anyhow::Result<()> {
+    let nodes = poll_status(work, client).await?.nodes.len();
+    tokio::time::sleep(max_status_age(nodes)).await;
+    Ok(())
 }

@@ -73,6 +73,7 @@ use status::{ClusterStatus, NodeStatus, Survey};
 
 pub use connection::serve;
 pub use metrics::{Certificates, Connections};
+pub use shared_answer::max_status_age;
 
 pub struct Admin {
     pub filter: candor_protocol::filter::Settings,

@@ -15,6 +15,14 @@ const MAX_NODES_UNSHARED: usize = 16;
 /// However many poll a node, it then asks for at most 200 reports a second for each kind of answer.
 const MAX_AGE_PER_NODE: Duration = Duration::from_millis(5);
 
+/// How long before a request the making of its answer may have begun.
+pub fn max_status_age(nodes: usize) -> Duration {
+    match nodes {
+        ..=MAX_NODES_UNSHARED => Duration::ZERO,
+        _ => MAX_AGE_PER_NODE * nodes as u32,
+    }
+}
+
 type Body = Shared<BoxFuture<'static, Bytes>>;
 
 /// The latest answer, which may still be in the making, and when that began.
@@ -28,11 +36,7 @@ impl SharedAnswer {
         nodes: usize,
         make: impl Future<Output = T> + Send + 'static,
     ) -> Encoded<T> {
-        let max_age = match nodes {
-            ..=MAX_NODES_UNSHARED => Duration::ZERO,
-            _ => MAX_AGE_PER_NODE * nodes as u32,
-        };
-        Encoded::from_json(self.body(max_age, make).await)
+        Encoded::from_json(self.body(max_status_age(nodes), make).await)
     }
 
     fn body<T: Serialize>(
