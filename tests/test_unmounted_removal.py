@@ -5,6 +5,7 @@ import unittest
 from harness.disk import PAGE_BYTES, Pages, holding
 from harness.node_disks import NodeDisksCase, point
 from harness.system import wait_until
+from test_put_back import ANN, SetAsideCase
 
 
 class Removal(NodeDisksCase):
@@ -67,6 +68,36 @@ class Removal(NodeDisksCase):
         wait_until(lambda: entry in self.cluster.command("status").stdout, self.describe, pause=0.2)
         self.unmount("disk1")
         self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()
+
+
+class ForgottenNote(SetAsideCase):
+    uses_etcd = True
+
+    def assert_needs_consent(self, is_wiped: bool) -> None:
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        backup = self.etcd.back_up()
+        node = self.lose_and_force(lambda: self.deliver(ANN, "given up"))
+        self.succeed("node drain", node.id, "--wait")
+        node.kill()
+        if is_wiped:
+            self.etcd.wipe()
+        else:
+            self.etcd.restore(backup)
+
+        def is_refused_for_that() -> bool:
+            removal = self.cluster.command("node remove", node.id, seconds=120)
+            self.assertEqual(removal.returncode, 1, removal.stdout)
+            return "may have mail in set-aside" in removal.stderr
+
+        wait_until(is_refused_for_that, self.cluster.summary, 120, pause=0.5)
+        abandon = ("node remove", node.id, "--abandon-old-copies")
+        wait_until(lambda: self.cluster.command(*abandon).returncode == 0, "the removal", 120, pause=0.5)
+
+    def test_a_silent_node_is_not_removed_unasked_after_a_forcing_and_a_wipe_of_etcd(self) -> None:
+        self.assert_needs_consent(is_wiped=True)
+
+    def test_nor_after_a_restore_of_etcd(self) -> None:
+        self.assert_needs_consent(is_wiped=False)
 
 
 class UnnotedEntry(NodeDisksCase):

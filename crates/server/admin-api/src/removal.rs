@@ -96,6 +96,34 @@ async fn replacement(
     Ok(news)
 }
 
+/// Why the node may have files set aside, though it does not report any.
+async fn unseen_set_aside(
+    admin: &Admin,
+    node: NodeId,
+    generation: u64,
+) -> Result<Option<String>, ApiError> {
+    if let Some(path) = admin.coordinator.noted_set_aside(node).await? {
+        return Ok(Some(format!(
+            "{path} on node {node} may hold mail that a database gave up, and the node has not \
+             seen it go; start it with the disk that had its data folder, and try again"
+        )));
+    }
+    let host = admin.host();
+    let may_have_lost_note = generation != 0 || admin.coordinator.has_forgotten();
+    let was_forced = |&database: &DatabaseId| {
+        (host.assignment(database)).is_some_and(|it| it.epoch.starts_timeline(Epoch(0)))
+    };
+    let forced = host.layout().database_ids().find(was_forced);
+    Ok(match forced {
+        Some(database) if may_have_lost_note && host.report(node).await.is_none() => Some(format!(
+            "node {node} may have mail in set-aside, since database {database} has been forced or \
+             restored, and the coordinator has lost its notes in a wipe or restore; start the node, \
+             and try again"
+        )),
+        _ => None,
+    })
+}
+
 /// Only a node without copies can go. Its process stops once it hears of this.
 pub(super) async fn remove(
     State(admin): Shared,
@@ -114,12 +142,7 @@ pub(super) async fn remove(
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
         true => match admin.readings.need_of(host, node).await {
-            None => (admin.coordinator.noted_set_aside(node).await?).map(|path| {
-                format!(
-                    "{path} on node {node} may hold mail that a database gave up, and the node has not \
-                     seen it go; start it with the disk that had its data folder, and try again"
-                )
-            }),
+            None => unseen_set_aside(&admin, node, generation).await?,
             need => need,
         },
         false => Some(format!("node {node} had a copy a moment ago; try again")),
