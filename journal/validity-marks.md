@@ -30,4 +30,4 @@ The first migration, and any with a higher value, needs etcd. Each node's first 
   But the mark raises every account. With 4.0 billion, the floor after a forcing, a growth's mark and a second forcing was 2³² − 1, which leaves no value for anybody's folders.
   Each such round takes 244 million, so a bound in between only gives up that room for a part of the range.
   So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
-- A quarantined account is not raised, nor an unused one on a full disk. Refusing its logins would keep its owner from the mail.
+- An account is not raised if [its folders' records are on a lost page](bugs/quarantined-accounts-uidvalidity-fell.md), nor an unused one on a full disk.

@@ -78,7 +78,7 @@ impl Host {
         }
     }
 
-    /// An account that cannot be changed keeps its values, so that its owner can still read and delete mail.
+    /// An account whose records cannot be changed keeps its values, so that its owner can still read and delete mail.
     pub async fn raise_validities_above(
         &self,
         address: &Address,

@@ -290,6 +290,11 @@ impl Change {
         ) || self.sets_legal_hold()
     }
 
+    /// Raising UIDVALIDITYs touches no message. It is refused like any other if it needs the lost page.
+    pub(crate) fn passes_quarantine(&self) -> bool {
+        self.controls_access() || matches!(self, Self::EditNames(NameEdit::RaiseAbove { .. }))
+    }
+
     pub(crate) fn sets_legal_hold(&self) -> bool {
         matches!(self, Self::Retention(change) if change.sets_hold())
     }

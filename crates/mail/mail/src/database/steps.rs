@@ -171,7 +171,7 @@ impl Database {
                 return Ok(Some(Stage::Resume));
             }
             if turn != Turn::Run
-                && (change.controls_access() || !is_quarantined)
+                && (change.passes_quarantine() || !is_quarantined)
                 && request::would_apply(pages, call)?
             {
                 return Ok(None);

@@ -51,7 +51,7 @@ pub(crate) fn change(
         }
         // New accounts have nothing to do with the address that brought them here.
         None if is_quarantined
-            && !change.controls_access()
+            && !change.passes_quarantine()
             && change.new_accounts().is_none()
             && !outbox::sends_queued(pages, &call.request.account, change)? =>
         {

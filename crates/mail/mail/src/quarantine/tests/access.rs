@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn quarantine_ann(loses_root: bool) -> (Trio, FolderId) {
+pub(super) fn quarantine_ann(loses_root: bool) -> (Trio, FolderId) {
     let (mut trio, inbox) = with_mail();
     let page = trio.body_page(b'a');
     let images = trio.lose(&[page]);

@@ -9,6 +9,7 @@ mod returned_pages;
 mod summaries;
 mod tails;
 mod uploads;
+mod validities;
 
 use std::time::Duration;
 
