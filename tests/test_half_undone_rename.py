@@ -38,6 +38,28 @@ class Forced(AccountSteps, ClusterCase):
         self.assertEqual(self.login_result(new), "OK")
         self.assert_taken(new)
 
+    def test_an_account_that_is_left_without_a_name_holds_up_the_confirmation(self) -> None:
+        self.start(databases=2, users=16).wait_healthy()
+        users = list(map(address, range(16)))
+        old = next(it for it in users if self.cluster.database_of(it) == 0)
+        first_address, new, *_ = (it for it in users if self.cluster.database_of(it) == 1)
+        for name in (old, new):
+            self.order("user delete", name)
+        self.order("user rename", first_address, old)
+
+        def pass_the_name_on() -> None:
+            self.order("user rename", old, new)
+            self.order("alias delete", old)
+            self.add_account(old)
+
+        self.undo(1, pass_the_name_on)
+        self.assertIn(f"{first_address} (once {old})", self.refusal("database confirm-accounts", 1))
+        self.order("user rename", first_address, new)
+        self.order("database confirm-accounts", 1)
+        self.assertEqual([self.login_result(it) for it in (old, new)], ["OK", "OK"])
+        names = self.order("user list").split()
+        self.assertCountEqual(names, set(users) - {first_address})
+
     def assert_taken(self, name: str) -> None:
         self.assertIn("exists", self.refusal("user add", name, "--password", "another"))
         names = self.order("user list").split()

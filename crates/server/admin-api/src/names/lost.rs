@@ -12,6 +12,7 @@ use candor_mail::{Address, AddressUse, Refusal, VALIDITY_MARKS_LEVEL};
 use candor_store::Epoch;
 use tokio::sync::Mutex;
 
+use super::NameError;
 use crate::growth::listing::directory_after;
 use crate::{Admin, ApiError};
 
@@ -59,7 +60,7 @@ impl Admin {
             return Ok(());
         }
         let lost = self.names_without_alias(database).await;
-        for (name, first_address) in lost.or(Err(super::NameError::NamesInDoubt(database)))? {
+        for (name, first_address) in lost.or(Err(NameError::NamesInDoubt(database)))? {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
                 && self.meaning(&name).await?.into_account().is_none()
@@ -95,6 +96,31 @@ impl Admin {
             }
         }
         Ok(())
+    }
+
+    /// After [`Self::repeat_undone_renames`]. If no record of a rename is left, only the operator knows the name.
+    pub(crate) async fn require_names(&self, database: DatabaseId) -> Result<(), ApiError> {
+        if !self.host().validity_marks().has_had_renames {
+            return Ok(());
+        }
+        let (lost, mut nameless) = (self.names_without_alias(database).await, Vec::new());
+        for (name, first_address) in lost.or(Err(NameError::NamesInDoubt(database)))? {
+            if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
+                && *account.name() == name
+                && self.host().database_of(&first_address) == database
+            {
+                // The name's own database may be in doubt too.
+                self.put_name_back(&name).await?;
+                let owner = self.meaning(&name).await?.into_account();
+                if owner.is_none_or(|it| it.first_address != first_address) {
+                    nameless.push((first_address, name));
+                }
+            }
+        }
+        match nameless.is_empty() {
+            true => Ok(()),
+            false => Err(NameError::Nameless(nameless).into()),
+        }
     }
 
     async fn names_without_alias(

@@ -42,6 +42,13 @@ pub enum NameError {
          does not answer. Bring it back or force it on, and try again"
     )]
     NamesInDoubt(candor_disk::DatabaseId),
+    #[error(
+        "a forcing or restore undid a rename, and the name from before is no longer the account's. \
+         So nobody can log in to {}. Give each a name with `candor user rename`, by the address \
+         that is shown first, and confirm again",
+        .0.iter().map(|(address, name)| format!("{address} (once {name})")).collect::<Vec<_>>().join(", ")
+    )]
+    Nameless(Vec<(Address, Address)>),
 }
 
 impl NameError {
