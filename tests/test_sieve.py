@@ -67,8 +67,8 @@ def numbered(number, size=500):
 
 
 class SieveCase(ClusterCase):
-    def start_with(self, users, site=None, has_relay=False, databases=3):
-        self.nodes, settings = self.start(users=users, databases=databases).nodes, "[delivery]\n"
+    def start_with(self, users, site=None, has_relay=False, databases=3, **options):
+        self.nodes, settings = self.start(users=users, databases=databases, **options).nodes, "[delivery]\n"
         if site:
             (self.folder / "site.sieve").write_text(site)
             settings += f'site_script = "{self.folder}/site.sieve"\n'

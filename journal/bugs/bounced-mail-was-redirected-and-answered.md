@@ -6,12 +6,22 @@
 
 **Cause.** Scripts send before the message is saved, and only saving weighed it.
 
-**Fix.** A script that keeps or files the message weighs it before it sends anything. That is the check that RCPT makes of a declared size. If other mail takes the room between that check and the saving, or a long change hides the usage, it still bounces, which is true: the mailbox does not have it.
+**Fix.** A script that keeps or files the message weighs it before it sends anything. That is the check that RCPT makes of a declared size. If other mail takes the room between that check and the saving, it still bounces, which is true: the mailbox does not have it.
 
 **Cost.** One query for each delivery that sends something and is also kept.
 
 **Tests.** `test_mail_that_bounces_for_its_size_is_neither_redirected_nor_answered`.
 
 The tester of this fix found that the site's `keep` counted too, so mail that the account only sent on bounced. Now only the last script's does:
-`test_the_sites_redirect_bounces_no_mail_that_the_account_only_sends_on`. It also showed the case of a long change. Asking for the exact usage would end that one,
-but every such delivery would then wait for the long change.
+`test_the_sites_redirect_bounces_no_mail_that_the_account_only_sends_on`.
+
+## Beside a long change
+
+The same tester showed this case. The check learnt no usage while a long change was under way, and let the script send.
+
+**Fix.** From level 5 on it asks `Query::Fits`, which weighs the message as its saving does, with all that the long change may add. If only that change's end can tell, the message gets `451`, and nothing is sent.
+Waiting there would hold up the message's other recipients.
+
+**Cost.** Such a message comes again at the mail server's next try, though it might have fitted a moment later.
+
+**Tests.** `test_nothing_is_sent_for_mail_whose_room_a_long_copy_takes`, `a_message_is_said_to_fit_beside_a_long_change_only_if_it_fits_at_its_end_too`.

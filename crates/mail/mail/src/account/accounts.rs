@@ -164,6 +164,28 @@ pub(crate) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Opti
     }))
 }
 
+/// As a delivery would find it.
+pub(crate) fn fits(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    mail_bytes: u64,
+) -> Result<Option<bool>> {
+    let listing = directory::require(pages, address)?;
+    if listing.account.quota_bytes.is_none() {
+        return Ok(Some(true));
+    }
+    let charge = crate::schema::Charge {
+        mail_bytes,
+        overhead_bytes: 0,
+    };
+    match Mailbox::open_for_delivery(pages, address, Some(&listing))?.require_room(charge) {
+        Ok(()) => Ok(Some(true)),
+        Err(Stop::Unfinished) => Ok(None),
+        Err(Stop::Refused(_)) => Ok(Some(false)),
+        Err(other) => Err(other),
+    }
+}
+
 fn edit(
     pages: &mut dyn WritePages,
     address: &Address,

@@ -154,7 +154,10 @@ pub enum Query {
     Sizes { folder: FolderId, uids: UidSet },
     /// `PastEvents`: those of them that have happened. At most [`super::MAX_PAST_EVENTS`]. From level 5 on.
     PastEvents(Vec<super::PastEvent>),
+    /// `Fits`: whether a new message of that size fits the quota. From level 5 on.
+    Fits { bytes: u64 },
 }
 
+pub const FITS_LEVEL: u64 = 5;
 pub const HAS_FOLDER_LEVEL: u64 = 5;
 pub const SIZES_LEVEL: u64 = 5;

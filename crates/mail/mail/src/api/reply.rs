@@ -147,6 +147,8 @@ pub enum Answer {
         next: Option<Uid>,
     },
     PastEvents(Vec<(super::PastEvent, super::EventNote)>),
+    /// `None` if only the end of a long change can tell.
+    Fits(Option<bool>),
 }
 
 /// All that POP3 lists of a message.

@@ -42,6 +42,7 @@ impl Job {
                     | Query::Folder { .. }
                     | Query::Names { .. }
                     | Query::Seen { .. }
+                    | Query::Fits { .. }
             ),
             Operation::Change(it) => matches!(
                 it,

@@ -57,6 +57,10 @@ pub(crate) fn query(
         }
         Query::Retention(it) => Answer::Retention(crate::retention::query(pages, address, it)?),
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
+        &Query::Fits { bytes } => {
+            let fits = accounts::fits(pages, address, bytes).map(Answer::Fits);
+            doubt::unless_in_doubt(pages, timeline, fits)?
+        }
         Query::Recipient => {
             let recipient = scripts::recipient(pages, address, None, timeline);
             doubt::unless_in_doubt(pages, timeline, recipient)?

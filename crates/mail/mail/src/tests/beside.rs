@@ -206,6 +206,22 @@ fn a_half_changed_usage_neither_bounces_mail_nor_lets_it_exceed_the_quota() {
 }
 
 #[test]
+fn a_message_is_said_to_fit_beside_a_long_change_only_if_it_fits_at_its_end_too() {
+    let (mut lone, folder) = with_mail();
+    let fits = |bytes| Query::Fits { bytes };
+    assert_eq!(lone.ask(ANN, fits(u64::MAX)), Ok(Answer::Fits(Some(true))));
+    let bytes = Some(2 * 10 * u64::from(MESSAGES) + 10 + 4);
+    lone.must(ANN, Change::SetQuota { bytes });
+    begin(&mut lone, copy(folder, set(EVERY), "Copies", false));
+    for (bytes, expected) in [(4, Some(true)), (5, None)] {
+        let answer = beside(&mut lone, Operation::Query(fits(bytes)));
+        assert_eq!(answer, Some(Answer::Fits(expected)));
+    }
+    while lone.resume(ANN) == Progress::More {}
+    assert_eq!(lone.ask(ANN, fits(5)), Ok(Answer::Fits(Some(false))));
+}
+
+#[test]
 fn mail_passes_a_long_rename_and_finds_its_folders_under_their_new_names() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, Change::SetQuota { bytes: Some(1000) });

@@ -113,25 +113,31 @@ impl<S: MailService> Sender<'_, S> {
         Ok(unsent)
     }
 
-    /// Whether the script sends something for a message that does not fit the quota.
+    /// Whether the script sends something for a message that may not fit the quota.
     pub async fn sends_without_room(&self, outcome: &Outcome) -> bool {
-        sends(outcome) && matches!(self.require_room().await, Err(Refusal::OverQuota))
+        sends(outcome) && self.require_room().await.is_err()
     }
 
     /// Nothing is sent for a message that is about to bounce. Its sender may have declared no size.
     async fn require_room(&self) -> Result<(), Refusal> {
         let Filtering { account, trace, .. } = self.filtering;
         let bytes = self.content.bytes + trace.len() as u64;
-        // Unlike `Quota`, this waits for no long change.
-        let query = Operation::Query(Query::Recipient);
-        let (Answer::Recipient { quota, .. } | Answer::NamedRecipient { quota, .. }) =
-            self.service.ask(account, query).await?
-        else {
-            return Err(Refusal::Unavailable);
+        // Unlike `Quota`, neither waits for a long change, which would hold up the other recipients.
+        let query = match self.service.level() >= candor_mail::FITS_LEVEL {
+            true => Query::Fits { bytes },
+            false => Query::Recipient,
         };
-        match quota.is_some_and(|it| it.used_bytes.saturating_add(bytes) > it.limit_bytes) {
-            true => Err(Refusal::OverQuota),
-            false => Ok(()),
+        let fits = match self.service.ask(account, Operation::Query(query)).await? {
+            Answer::Fits(fits) => fits,
+            Answer::Recipient { quota, .. } | Answer::NamedRecipient { quota, .. } => {
+                Some(quota.is_none_or(|it| it.used_bytes.saturating_add(bytes) <= it.limit_bytes))
+            }
+            _ => None,
+        };
+        match fits {
+            Some(true) => Ok(()),
+            Some(false) => Err(Refusal::OverQuota),
+            None => Err(Refusal::Unavailable),
         }
     }
 
