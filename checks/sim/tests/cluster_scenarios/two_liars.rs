@@ -310,3 +310,33 @@ fn the_acker_writes_the_note_before_the_reply_of_an_active_that_cannot() {
         bring_back(cluster, [active, acker]);
     });
 }
+
+/// Neither the coordinator nor an acker can be told, so the third node alone saves the position.
+fn is_loss_noticed_without_the_coordinator(is_third_back: bool) -> bool {
+    let cluster = &mut Cluster::calm(0);
+    let active = cluster.active().unwrap();
+    let [acker, third] = [1, 2].map(|it| NODES[(active.0 as usize + it) % 3]);
+    cluster.judge_by_clients_alone();
+    stop_clients(cluster);
+    cluster.stop_regular_notes();
+    cluster.kill(third);
+    await_acker(cluster, acker);
+    cluster.hang_file(third, FileKind::Log);
+    cluster.start(third);
+    cluster.run_for(SECOND);
+    cluster.stop_coordinator();
+    lose_mail_that_the_third_copy_lacks(cluster, [active, acker, third]);
+    if is_third_back {
+        cluster.start(third);
+    }
+    !cluster.run_until(10 * SECOND, |it| it.active().is_some())
+}
+
+// Known issue, expected to fail: nothing shows that the dead node was up while the coordinator was down.
+#[test]
+#[should_panic(expected = "the loss went unnoticed")]
+fn a_dead_node_that_alone_has_saved_the_position_is_waited_for() {
+    assert!(is_loss_noticed_without_the_coordinator(true));
+    let is_noticed = is_loss_noticed_without_the_coordinator(false);
+    assert!(is_noticed, "the loss went unnoticed");
+}
