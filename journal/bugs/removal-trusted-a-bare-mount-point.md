@@ -12,6 +12,6 @@
 
 **What it had set aside** was still unknown, as it was for a node that is down. So a node now notes in the coordinator which of its data folders has such files, within 3 s.
 Only a node that runs on that very folder takes the note back, and the removal is refused until then. That costs one read of etcd at each start, and one a minute while anything is set aside.
-A folder that is lost before the coordinator has the note stays unknown.
+[Some entries have no note](removal-missed-entries-without-a-note.md).
 
 **Test.** `test_unmounted_removal`.

@@ -1,0 +1,23 @@
+# A removal missed set-aside mail of which etcd had no note
+
+**Found by** the tester of the operator's tools, and by reading.
+
+**How it showed.** `node remove` exited with 0, and said to wipe a node that alone had a confirmed message in `set-aside`.
+
+**Cause.** It took "no note" for "no entry".
+
+| the note is missing because | now |
+|---|---|
+| etcd was wiped or restored while the node was down | Refused for a silent node, if etcd has ever forgotten and any database has left its first timeline |
+| One of a running node's disks went away first | Refused while that disk is away and not retired |
+| The node died first, and is silent or runs on a bare mount point | Open |
+
+**Cost.** In the first two cases a removal needs the node, its disk, or `--abandon-old-copies`, even if nothing was set aside. The first condition lasts for the cluster's life.
+
+**Tried for the rest.** A build refused every silent node without that flag. The documented replacement of a dead server then failed
+(`test_a_dead_server_is_replaced_under_load_and_a_wiped_coordinator_forgets_neither`), so operators would give the flag each time, and it also skips the check of the pages.
+And the entry behind a bare mount point was still missed, since that node answers just like one with a new disk. So this was not kept.
+
+**Left.** The last row. After a wipe or restore of etcd, also an entry behind a bare mount point, and a rival log in a cluster that was never forced. Notes that all nodes save would keep those two.
+
+**Tests.** `test_unmounted_removal`. Its `test_the_removal_is_refused_though_the_coordinator_has_no_note` is expected to fail.
