@@ -59,7 +59,7 @@ class NearTheQuota(test_sieve.SieveCase):
         self.relay.taken = Watched(lambda: rival.extend(self.codes(numbered(2, 60_000))))
         codes = self.codes(numbered(1, 60_000))
         self.assertEqual((rival, len(self.relay.taken)), ([250], 1))
-        self.assertNotEqual(self.codes(numbered(1, 60_000)) if codes == [451] else codes, [552])
+        self.assertEqual(self.codes(numbered(1, 60_000)) if codes == [451] else codes, [250])
 
     # Known issue: only the relay's refusal shows that the message needs room.
     @unittest.expectedFailure
@@ -69,4 +69,4 @@ class NearTheQuota(test_sieve.SieveCase):
         self.relay.taken = Watched(lambda: setattr(self.relay, "mood", "550"))
         codes = self.codes(numbered(1, 200_000))
         self.assertEqual(len(self.relay.taken), 1)
-        self.assertNotEqual(self.codes(numbered(1, 200_000)) if codes == [451] else codes, [552])
+        self.assertEqual(self.codes(numbered(1, 200_000)) if codes == [451] else codes, [250])

@@ -25,3 +25,16 @@ Waiting there would hold up the message's other recipients.
 **Cost.** Such a message comes again at the mail server's next try, though it might have fitted a moment later.
 
 **Tests.** `test_nothing_is_sent_for_mail_whose_room_a_long_copy_takes`, `a_message_is_said_to_fit_beside_a_long_change_only_if_it_fits_at_its_end_too`.
+
+## Still open
+
+Mail can still be sent on and then get `552`, in two ways. Other mail takes the room while the relay has the redirect. Or the relay takes one redirect and refuses another, and the copy that must then be kept does not fit.
+
+**Attempt.** We gave `451` instead of `552` to mail that had been redirected. After the race, the mail server's next try got the `552`. After the refusal, the next try got `451` again, and so would each until the mail server gave up.
+So it bounces either way, only later. That was not kept.
+
+The race needs the room to be booked in the database before the sending, or the sending to follow the saving. Neither was built.
+The refusal has no fix within the quota. It shows only after the first redirect has gone, and then the message must exceed the quota, bounce, or get `250` though one address never had it.
+To demand room beforehand would bounce all large mail of a full mailbox that only redirects.
+
+**Tests,** expected to fail: `test_mail_that_was_redirected_does_not_bounce_if_other_mail_takes_its_room`, `test_mail_that_was_redirected_does_not_bounce_if_a_second_redirect_is_refused`.

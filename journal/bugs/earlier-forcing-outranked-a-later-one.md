@@ -42,3 +42,9 @@ its log or in this list. An active that meets any other, in a copy or in the rec
 
 **Left.** While no node with the later mail is up, and etcd has gone back unseen, nothing can stop the earlier timeline. A record has no list if an earlier release forced it, or if etcd was wiped since.
 If the two timelines share no node, the lower one's copies have no voice, and are set aside with an alarm. An archive that answers too late is stuck as above.
+
+**An attempt at the record without a list.** We let it count as one that knew no other timeline. The active then stepped down for the returning copy. But a failover waits for a third copy's word only if the record has a list,
+so another active came at once, and the mail was set aside all the same. And the simulator's `copies_on_a_forgotten_timeline_yield_to_them` failed: after an upgrade, a database that had been forced in the right order stopped for an operator.
+Without a list nothing tells those two apart, so a fix would stop both. It was not kept.
+
+The test is `a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_too`, which is expected to fail. A wiped etcd leaves a record without a list too, and has no test of its own.

@@ -84,3 +84,12 @@ Over eight nodes, notes in etcd are spaced out in proportion, so that a whole fl
 
 **Tests.** `test_two_liars`, above all `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` and `StandIns`, which fail without this fix.
 The model `third_parties`. The last four scenarios of the simulator's `two_liars`.
+
+## Attempts at what is left
+
+**The 50 ms.** We raised them to 2 s. With one of three nodes dead and etcd paused, each delivery after the first then took 1.5 s, where it had taken 0.12 to 0.17 s. That is one run of six deliveries, on a busy machine.
+An etcd that takes longer than its calls may would still be missed. While a reply waits, a slow etcd and a hung one look alike, and mail must flow with a hung one. So every bound leaves this case, and the longer one was not kept.
+It has no test, since the simulator lacks that bound and a real run depends on timing.
+
+**The last resort that is down.** Waiting for it was built first, and stopped the mail whenever one node was dead: see the table above. [No design can tell](../what-no-design-keeps.md) that run from one in which the node never returned.
+The simulator's `a_dead_node_that_alone_has_saved_the_position_is_waited_for` shows the loss, and is expected to fail. It first checks that the database waits if that node is back.

@@ -25,3 +25,12 @@ had the old name. Now a renamed folder leaves a copy of its sample under each na
 Folders without one then get a fresh value when they are filled afresh.
 
 **Tests.** `test_migrating_again`.
+
+## Still open: over 48 folders
+
+A folder without a sample gets a fresh value when a rehearsed migration is repeated, so apps download it again. `--never-served` avoids that.
+
+**Attempt.** We raised the bound to 1,024 samples, and migrated 200 folders twice. 85 kept their values, where 48 had. The record that outlives a deleted account must fit in one entry of a tree, and drops the rest.
+That only moves the line, so it was not kept. A fix needs a key for each sample, which deleting on a full disk and moving an address would both have to handle.
+
+**Test,** expected to fail: `test_a_rehearsal_leaves_sixty_folders_their_values`.

@@ -53,6 +53,26 @@ fn a_copy_with_a_forcing_that_the_database_never_knew_is_set_aside_only_on_an_or
     });
 }
 
+// Known issue, expected to fail: that release's record does not say which timelines it knew.
+#[test]
+#[should_panic(expected = "it was set aside unasked")]
+fn a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_too() {
+    let (mut cluster, [emptied, kept, rival]) = super::forcing::start(0);
+    cluster.judge_by_clients_alone();
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    Sabotage::set(Some(Sabotage::KeepPlacementNumber));
+    force_after_a_restore(&mut cluster, [emptied, rival]);
+    cluster.kill(rival);
+    cluster.wipe_disk(emptied);
+    force_twice(&mut cluster, [emptied, kept]);
+    Sabotage::set(None);
+    cluster.start(rival);
+    cluster.run_for(15 * SECOND);
+    let is_kept = cluster.set_aside(rival).count() == 0;
+    assert!(is_kept, "it was set aside unasked");
+}
+
 #[test]
 fn an_active_of_the_earlier_forcings_does_not_overwrite_the_record_of_the_last() {
     needs_lineage(|| {
