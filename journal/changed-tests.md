@@ -393,3 +393,5 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Three tests of spare log have file systems of their own | [They failed with under a twentieth of the shared disk free](bugs/tests-shared-a-busy-disk.md). No assertion changed. **Nobody else has checked this** |
 | Tests of lost leaves, of the lost summary and of the lost list of accounts wait for the log to rest before they spoil the page | [Tidying could meet the damage first](bugs/a-test-did-not-lose-its-page.md). No assertion changed. **Nobody else has checked this** |
 | The scenarios' `make_active` gives one order again. Only the scenario of a failover in a storm may give a second, and only if a copy has taken over from the suspect | Stricter. That takeover was the only reason for the repeats, and both orders share the old limit of 1 s |
+| Tests of overwritten logs with read errors wait until the third copy's twin has the mail too | It could be killed between its log's write and its twin's. That was found by reading, and never seen. No assertion changed. **Nobody else has checked this** |
+| `each_folder_above_an_export_is_synced_*` no longer forbids a sync of the folders above the new ones | The product now syncs those, since an earlier try may have made them. Checked by another, by reading: the same three syncs are demanded, now after a failed try |

@@ -47,6 +47,8 @@ class TwinErrors(ClusterCase):
     def overwrite_logs(self, failing: str, **options: int) -> None:
         older = {node.id: (node.data / "db0/log").read_bytes() for node in self.nodes}
         self.deliver()
+        # A twin is written after its log, and the reply waits for only two copies.
+        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "the mail in each twin")
 
         def harm(node: Node) -> None:
             (node.data / "db0/log").write_bytes(older[node.id] + b"x" * 200_000)
