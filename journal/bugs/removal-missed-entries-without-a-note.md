@@ -12,6 +12,8 @@
 | One of a running node's disks went away first | Refused while that disk is away and not retired |
 | The node died first, and is silent or runs on a bare mount point | Open |
 
+The first fix failed in one of six runs, most likely since it took a record that etcd had yet to get back for one that was never forced. Such a record now refuses too.
+
 **Cost.** In the first two cases a removal needs the node, its disk, or `--abandon-old-copies`, even if nothing was set aside. The first condition lasts for the cluster's life.
 
 **Tried for the rest.** A build refused every silent node without that flag. The documented replacement of a dead server then failed

@@ -12,7 +12,7 @@ use candor_config::OPERATOR;
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_planner::COPIES;
-use candor_replica::NodeId;
+use candor_replica::{Assignment, NodeId};
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,9 @@ use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
 
 /// A wiped or restored coordinator does not know where the copies are, until an active says so.
-fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
+fn placed_record(host: &Host, database: DatabaseId, generation: u64) -> Option<Assignment> {
     let record = host.assignment(database).map(|it| it.as_of(generation));
-    record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
+    record.filter(|it| !it.doubted && it.published_epoch > Epoch(0))
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,31 +97,32 @@ async fn replacement(
 }
 
 /// Why the node may have files set aside, though it does not report any.
-async fn unseen_set_aside(
-    admin: &Admin,
-    node: NodeId,
-    generation: u64,
-) -> Result<Option<String>, ApiError> {
+async fn unseen_set_aside(admin: &Admin, node: NodeId) -> Result<Option<String>, ApiError> {
     if let Some(path) = admin.coordinator.noted_set_aside(node).await? {
         return Ok(Some(format!(
             "{path} on node {node} may hold mail that a database gave up, and the node has not \
              seen it go; start it with the disk that had its data folder, and try again"
         )));
     }
-    let host = admin.host();
+    // The search for old copies took a while, so the generation and the records are read anew.
+    let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
     let may_have_lost_note = generation != 0 || admin.coordinator.has_forgotten();
-    let was_forced = |&database: &DatabaseId| {
-        (host.assignment(database)).is_some_and(|it| it.epoch.starts_timeline(Epoch(0)))
-    };
-    let forced = host.layout().database_ids().find(was_forced);
-    Ok(match forced {
-        Some(database) if may_have_lost_note && host.report(node).await.is_none() => Some(format!(
-            "node {node} may have mail in set-aside, since database {database} has been forced or \
-             restored, and the coordinator has lost its notes in a wipe or restore; start the node, \
-             and try again"
+    if !may_have_lost_note || host.report(node).await.is_some() {
+        return Ok(None);
+    }
+    let doubt = |database| match placed_record(host, database, generation) {
+        None => Some(format!(
+            "the record of database {database} is not back in the coordinator yet; try again"
         )),
-        _ => None,
-    })
+        Some(record) => record.epoch.starts_timeline(Epoch(0)).then(|| {
+            format!(
+                "node {node} may have mail in set-aside, since database {database} has been forced \
+                 or restored, and the coordinator has lost its notes in a wipe or restore; start \
+                 the node, and try again"
+            )
+        }),
+    };
+    Ok(host.layout().database_ids().find_map(doubt))
 }
 
 /// Only a node without copies can go. Its process stops once it hears of this.
@@ -137,12 +138,12 @@ pub(super) async fn remove(
         return Err(ApiError::NoSuchNode(node));
     }
     let generation = admin.coordinator.generation().await?;
-    let is_placed = |database| is_placed(host, database, generation);
+    let is_placed = |database| placed_record(host, database, generation).is_some();
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
         true => match admin.readings.need_of(host, node).await {
-            None => unseen_set_aside(&admin, node, generation).await?,
+            None => unseen_set_aside(&admin, node).await?,
             need => need,
         },
         false => Some(format!("node {node} had a copy a moment ago; try again")),
