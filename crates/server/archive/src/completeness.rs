@@ -142,12 +142,15 @@ impl History {
         saved: Option<Saved>,
         own: Option<&NodeMarks>,
     ) -> Result<bool> {
-        let both = saved.zip(own);
-        let Some((saved, _)) = both.filter(|(it, found)| it.is_after(found.saved)) else {
+        let Some(saved) = saved.filter(|it| own.is_none_or(|found| it.is_after(found.saved)))
+        else {
             return Ok(false);
         };
-        let repeated = damage(self.note(&self.own_serial_object()).await)?.ok();
-        Ok(repeated.is_none_or(|it| saved.is_after(it)))
+        Ok(match damage(self.note(&self.own_serial_object()).await)? {
+            Ok(repeated) => saved.is_after(repeated),
+            // A copy from before this node's first marks has neither object.
+            Err(damaged) => own.is_some() || damaged.flaw == Flaw::Missing,
+        })
     }
 
     /// Adds to this node's marks, unless the archive no longer has the id for which they were made.

@@ -251,3 +251,20 @@ async fn a_node_at_another_place_writes_only_if_the_first_is_silent() {
         save_marks(&second).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_copy_from_before_a_nodes_first_marks_does_not_pass_for_the_archive() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    volumes.run("cp -a old new");
+    volumes.mount("new");
+    save_marks(&node).await.unwrap();
+    volumes.mount("old");
+    let restarted = volumes.node(node.ownership());
+    restarted.recall(0, String::new(), node.last_saved());
+    assert_eq!(mismatch(restarted.join().await), Some(Mismatch::OlderCopy));
+    assert_eq!(
+        mismatch(save_marks(&restarted).await),
+        Some(Mismatch::OlderCopy)
+    );
+}
