@@ -1,6 +1,8 @@
 """Every kind of restore names the lockouts that it undoes, and keeps them until they are made up for."""
 
+import contextlib
 import json
+import time
 
 from harness.cluster import PASSWORD, Cluster, address, candor
 from harness.metered_bucket import MeteredBucket
@@ -227,13 +229,20 @@ class LostFile(LockoutCase):
 
 
 class Fleet(LockoutCase):
+    def plan_fleet(self, *arguments: str) -> RestoringFleet:
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        fleet = RestoringFleet(self.folder / f"new-{time.monotonic_ns()}", bucket, 3, "--archive-key", self.key, *arguments)
+        self.addCleanup(fleet.destroy)
+        return fleet
+
     def replace_by_fleet(self, at: str) -> None:
         self.flush()
         self.cluster.destroy()
-        bucket = MeteredBucket(self.archive.path)
-        self.addCleanup(bucket.shutdown)
-        self.cluster = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key, "--at", at)
-        self.addCleanup(self.cluster.destroy)
+        self.start_fleet(self.plan_fleet("--at", at))
+
+    def start_fleet(self, fleet: RestoringFleet) -> None:
+        self.cluster = fleet
         self.cluster.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.cluster.wait_healthy()
@@ -253,6 +262,49 @@ class Fleet(LockoutCase):
         self.assertEqual(self.login_result(BOB), "OK" if is_recent else "UNAVAILABLE")
         self.assertIn(f"{ANN} is now suspended", self.confirm())
         self.assertEqual([self.login_result(ANN), self.login_result(BOB)], ["CONTACTADMIN", "OK"])
+
+    def test_so_it_does_if_the_source_locks_them_out_after_the_plan_was_made(self) -> None:
+        self.flush()
+        fleet = self.plan_fleet()
+        self.change_password(ANN)
+        self.cluster.destroy()
+        self.start_fleet(fleet)
+        self.assertEqual(self.login_result(ANN), "UNAVAILABLE")
+        self.assertIn(f"{ANN} is now suspended", self.confirm())
+
+    def test_a_first_hold_from_after_the_plan_keeps_deleted_mail(self) -> None:
+        self.send(ANN, "evidence")
+        before = self.archived_moment()
+
+        def plan_that_lets_users_in() -> RestoringFleet | None:
+            """On a slow machine the archive's last mark can be too old for that."""
+            fleet = self.plan_fleet("--at", before)
+            return fleet if json.loads((fleet.dir / "restore.json").read_text()).get("has_every_order") else None
+
+        fleet = wait_until(plan_that_lets_users_in, "a plan", pause=2)
+        self.order("hold place", ANN)
+        self.cluster.destroy()
+        self.start_fleet(fleet)
+        with contextlib.closing(fleet.living().imap(ANN)) as session:
+            for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE"):
+                session.ok(command)
+        self.assertIn(f"{ANN} is now held", self.confirm())
+        done = candor("hold", "export", ANN, self.folder / "kept", "--config", fleet.living().entry["config"])
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn(b"Subject: evidence", b"".join(it.read_bytes() for it in self.folder.glob("kept/**/cur/*")))
+
+    def test_so_it_does_after_etcd_has_been_wiped(self) -> None:
+        before = self.archived_moment()
+        self.change_password(ANN)
+        self.replace_by_fleet(before)
+        for node in self.cluster.nodes:
+            node.kill()
+        self.cluster.etcd.wipe()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assertIn(f"{ANN} is now suspended", self.confirm())
+        files = [node.data / "undone-orders" for node in self.cluster.nodes]
+        wait_until(lambda: not any(it.exists() for it in files), "the nodes to forget the restore")
 
     def test_that_holds_for_more_orders_than_fit_into_one_record(self) -> None:
         def give_all(password: str) -> None:

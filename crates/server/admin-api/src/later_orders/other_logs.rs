@@ -34,7 +34,10 @@ pub async fn find(restored: &RestoredCopy<'_>) -> Result<Vec<OtherLog>, ArchiveE
     // The restore that made this history has named the orders up to then, and the operator has dealt with them.
     let mut settled_until = None;
     for history in related.iter().filter(|it| is_own(it)) {
-        if restored.ends_early {
+        // Its cluster may have run on since the restore was planned.
+        if restored.ends_early
+            || unless_damaged(own.goes_on_beyond_bounds(database).await)? != Some(false)
+        {
             logs.push(OtherLog::new(history.clone(), Parting::AsRestored));
         }
         if add_given_up(history, database, &mut ends).await? && related.len() > 1 {

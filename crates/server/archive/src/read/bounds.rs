@@ -58,6 +58,18 @@ impl History {
         self.0.bounds.lock().ends.get(&database).copied()
     }
 
+    /// Whether the database has archived more since its end was pinned.
+    pub async fn goes_on_beyond_bounds(&self, database: DatabaseId) -> Result<bool> {
+        let Some(end) = self.pinned_end(database) else {
+            return Ok(false);
+        };
+        let Some(newest) = self.anchored().newest_timeline(database).await? else {
+            return Ok(false);
+        };
+        let last = newest.last_segment(|_| true).await?;
+        Ok(newest.epoch > end.timeline || last.is_some_and(|it| it.end > end.log))
+    }
+
     /// Gives a running cluster its usual time to archive all that it saved by `at`.
     pub async fn await_completeness(&self, at: UnixMs) -> Result<()> {
         let is_near = |now: UnixMs| now.since(at).max(at.since(now)) < MARKS_TIMEOUT;

@@ -33,7 +33,7 @@ use crate::safeguards::{FindUndone, RestoredCopy};
 use crate::wire::{Question, Response};
 use crate::{Host, lifecycle};
 use remote::RemoteDisk;
-use staging::{Order, Staging};
+use staging::{Order, Outcome, Staging};
 
 const THREADS: usize = 4;
 /// For each node. One takes up to 200 MiB of memory.
@@ -91,7 +91,7 @@ pub(crate) enum Ask {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Told {
     Stage(Stage),
-    Done(Result<staging::Outcome, String>),
+    Done(Result<Outcome, String>),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -293,14 +293,28 @@ impl Restoring {
         let note = || {
             host.0
                 .runtime
-                .block_on(host.0.coordinator.note_restore(id, undone.clone()))
+                .block_on(host.note_restore(id, undone.clone()))
         };
         while let Err(error) = note() {
             tracing::warn!("database {id}: its restore waits for the coordinator: {error}");
             std::thread::sleep(STAGE_TIMEOUT);
         }
-        copies.iter().try_for_each(RemoteDisk::seal)?;
+        let undone = match undone.notes.is_empty() {
+            true => Vec::new(),
+            false => serde_json::to_vec(&undone).map_err(io::Error::from)?,
+        };
+        copies.iter().try_for_each(|it| it.seal(&undone))?;
         Ok(report)
+    }
+
+    fn obey(&self, host: &Host, id: DatabaseId, attempt: u64, order: Order) -> io::Result<Outcome> {
+        if let Order::Seal = order
+            && let Some(undone) = self.staging.take_undone(id, attempt)
+        {
+            let undone = serde_json::from_slice(&undone)?;
+            self.runtime.block_on(host.keep_restore(id, undone))?;
+        }
+        self.staging.obey(id, attempt, order)
     }
 
     fn note_finished(&self, id: DatabaseId) {
@@ -351,7 +365,7 @@ impl Host {
             (Ask::Order(attempt, order), Some(restoring)) => {
                 let host = self.clone();
                 restoring.runtime.clone().spawn_blocking(move || {
-                    let done = restoring.staging.obey(id, attempt, order);
+                    let done = restoring.obey(&host, id, attempt, order);
                     let told = Told::Done(done.map_err(|error| error.to_string()));
                     host.respond(asker, Response::Restore(told));
                 });

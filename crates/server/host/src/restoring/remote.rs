@@ -48,7 +48,11 @@ impl RemoteDisk {
         Ok(disk)
     }
 
-    pub fn seal(&self) -> io::Result<()> {
+    /// The node saves `undone` first, unless that is empty.
+    pub fn seal(&self, undone: &[u8]) -> io::Result<()> {
+        for piece in undone.chunks(MAX_PIECE_BYTES) {
+            self.call(Order::Undone(Bytes::copy_from_slice(piece)))?;
+        }
         self.call(Order::Seal).map(drop)
     }
 

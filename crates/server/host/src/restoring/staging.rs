@@ -23,6 +23,8 @@ pub(crate) enum Order {
     Length(FileKind),
     Sync(FileKind),
     Seal,
+    /// The next piece of the JSON that tells what the restore has undone.
+    Undone(Bytes),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ type Attempt = Arc<RwLock<Option<(u64, FileDisk)>>>;
 pub(super) struct Staging {
     data_folder: PathBuf,
     expected: Mutex<BTreeMap<DatabaseId, Attempt>>,
+    /// By database and attempt, what [`Order::Undone`] has brought.
+    undone: Mutex<BTreeMap<(DatabaseId, u64), Vec<u8>>>,
 }
 
 impl Staging {
@@ -45,6 +49,7 @@ impl Staging {
         Self {
             data_folder: data_folder.to_owned(),
             expected: Mutex::default(),
+            undone: Mutex::default(),
         }
     }
 
@@ -89,6 +94,10 @@ impl Staging {
         File::open(&self.data_folder)?.sync_all()
     }
 
+    pub fn take_undone(&self, database: DatabaseId, attempt: u64) -> Option<Vec<u8>> {
+        self.undone.lock().remove(&(database, attempt))
+    }
+
     pub fn tidy(&self) {
         _ = fs::remove_dir_all(self.folder());
     }
@@ -103,6 +112,7 @@ impl Staging {
                 return Err(unexpected());
             }
             *current = None;
+            self.undone.lock().retain(|key, _| key.0 != database);
             unless_absent(fs::remove_dir_all(self.staged(database)))?;
             // Half a copy must never have a sealed one's name.
             unless_absent(fs::rename(self.sealed(database), self.staged(database)))?;
@@ -129,6 +139,11 @@ impl Staging {
             }
             Order::Length(kind) => disk.length(file(kind)).map(|it| outcome.length = it),
             Order::Sync(kind) => disk.sync(file(kind)),
+            Order::Undone(piece) => {
+                let mut undone = self.undone.lock();
+                undone.entry((database, attempt)).or_default().extend(piece);
+                Ok(())
+            }
             Order::Seal => {
                 disk.release(database);
                 fs::rename(self.staged(database), self.sealed(database))?;

@@ -13,7 +13,7 @@ use super::NotesByDatabase;
 pub enum NotesFile {
     /// Those that the coordinator has yet to take.
     Unsaved,
-    /// Written by `candor restore`, and kept until the accounts are confirmed.
+    /// Written by a restore, and kept until the accounts are confirmed.
     UndoneByRestore,
 }
 

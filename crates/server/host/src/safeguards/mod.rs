@@ -34,6 +34,8 @@ pub(crate) struct Notes {
     unsaved: watch::Sender<NotesByDatabase>,
     /// What [`NotesFile::Unsaved`] holds. `None` until it has been read.
     on_disk: Mutex<Option<NotesByDatabase>>,
+    /// Held while [`NotesFile::UndoneByRestore`] is changed.
+    changing_undone: Mutex<()>,
     pub undone_holds: Arc<UndoneHolds>,
 }
 
@@ -43,6 +45,7 @@ impl Notes {
             data_folder: data_folder.into(),
             unsaved: Default::default(),
             on_disk: Default::default(),
+            changing_undone: Default::default(),
             undone_holds: Arc::default(),
         }
     }

@@ -1,16 +1,17 @@
 //! What a restore has undone. Each node has that in a file, and the first to run gives it to the coordinator.
 
+use std::io;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, History, UnixMs};
-use candor_cluster::{Safeguards, sleep_aligned};
+use candor_cluster::{CoordinatorError, Orders, Safeguard, Safeguards, sleep_aligned};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::Refusal;
 use candor_store::Config;
 use futures_util::future::{LocalBoxFuture, join_all};
 
-use super::NotesFile;
 use super::completeness::unavailable;
+use super::{NotesByDatabase, NotesFile};
 use crate::Host;
 
 const LOOK_FOR_CONFIRMATION_EVERY: Duration = Duration::from_secs(5);
@@ -72,6 +73,58 @@ impl Host {
         Ok((noted, is_remembered))
     }
 
+    /// The cluster's first hold may be later than the restore's plan, which then does not tell of it.
+    pub(crate) async fn note_restore(
+        &self,
+        database: DatabaseId,
+        undone: Safeguards,
+    ) -> Result<(), CoordinatorError> {
+        if has_hold(&undone) {
+            let note = |orders: &mut Orders| {
+                orders.members.has_had_holds = true;
+                Ok::<_, CoordinatorError>(())
+            };
+            self.0.coordinator.change_orders(note).await?;
+        }
+        self.0.coordinator.note_restore(database, undone).await
+    }
+
+    /// For a restore that the nodes carry out themselves. The file outlasts a loss of the coordinator.
+    pub(crate) async fn keep_restore(
+        &self,
+        database: DatabaseId,
+        undone: Safeguards,
+    ) -> io::Result<()> {
+        if has_hold(&undone) {
+            // The coordinator's word may come after the copy has opened.
+            self.set_has_had_holds(true);
+        }
+        self.change_undone(|it| _ = it.insert(database, undone))
+            .await?;
+        let host = self.clone();
+        (self.0.runtime).spawn(async move { host.forget_restore_once_confirmed(database).await });
+        Ok(())
+    }
+
+    async fn forget_restore_once_confirmed(&self, database: DatabaseId) {
+        loop {
+            sleep_aligned(LOOK_FOR_CONFIRMATION_EVERY).await;
+            if self.are_accounts_in_doubt(database).await == Ok(false)
+                && (self.change_undone(|it| _ = it.remove(&database)).await).is_ok()
+            {
+                return;
+            }
+        }
+    }
+
+    async fn change_undone(&self, change: impl FnOnce(&mut NotesByDatabase)) -> io::Result<()> {
+        let (file, notes) = (NotesFile::UndoneByRestore, &self.0.notes);
+        let _turn = notes.changing_undone.lock().await;
+        let mut undone = file.read(&notes.data_folder).await?;
+        change(&mut undone);
+        file.write(&notes.data_folder, &undone).await
+    }
+
     async fn hand_in_restore(&self, database: DatabaseId) -> Result<(), Refusal> {
         if self.are_accounts_in_doubt(database).await? {
             self.safeguards_with_restore(database).await?;
@@ -80,32 +133,23 @@ impl Host {
     }
 }
 
+fn has_hold(undone: &Safeguards) -> bool {
+    (undone.notes.iter()).any(|it| it.safeguard == Safeguard::LegalHold)
+}
+
 pub(super) async fn keep_until_confirmed(host: &Host) {
     let (file, folder) = (NotesFile::UndoneByRestore, &host.0.notes.data_folder);
-    let mut undone = file.read(folder).await.unwrap_or_default();
+    let undone = file.read(folder).await.unwrap_or_default();
     let hand_in = |id| async move {
         while host.hand_in_restore(id).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     };
-    let handing_in = join_all(
-        Vec::from_iter(undone.keys().copied())
-            .into_iter()
-            .map(hand_in),
+    let handing_in = join_all(undone.keys().copied().map(hand_in));
+    let forgetting = join_all(
+        undone
+            .keys()
+            .map(|&id| host.forget_restore_once_confirmed(id)),
     );
-    let forgetting = async {
-        while !undone.is_empty() {
-            sleep_aligned(LOOK_FOR_CONFIRMATION_EVERY).await;
-            let mut left = undone.clone();
-            for &id in undone.keys() {
-                if host.are_accounts_in_doubt(id).await == Ok(false) {
-                    left.remove(&id);
-                }
-            }
-            if left.len() < undone.len() && file.write(folder, &left).await.is_ok() {
-                undone = left;
-            }
-        }
-    };
     tokio::join!(handing_in, forgetting);
 }
