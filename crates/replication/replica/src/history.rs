@@ -45,6 +45,18 @@ impl EpochHistory {
             && common_end(&self.runs, &other.runs) >= other.known_commit.min(end)
     }
 
+    /// Whether both logs have changes of their own in the last timeline that they share.
+    /// A forcing that keeps a former active's uncommitted tail leads to that.
+    pub fn forks_within_a_timeline(&self, other: &[Run]) -> bool {
+        let end = common_end(&self.runs, other);
+        let goes_on = |runs: &[Run]| {
+            (runs.iter().filter(|run| run.end > end))
+                .take_while(|run| run.start < end || !run.starts_timeline())
+                .any(|run| !is_only_opened(run))
+        };
+        goes_on(&self.runs) && goes_on(other)
+    }
+
     /// Where `other` leaves this history, if all before that is committed and nothing after it can be.
     pub(crate) fn committed_part_of(&self, other: &Self) -> Option<Position> {
         let end = common_end(&self.runs, &other.runs);
@@ -105,6 +117,18 @@ mod tests {
         let mut beyond_a_hole = history(&[(1, 4), (2, 3)], 4);
         beyond_a_hole.islands = beyond_a_hole.runs.split_off(1);
         assert!(!active.includes(&beyond_a_hole));
+    }
+
+    #[test]
+    fn a_forcing_forks_a_timeline_only_if_it_keeps_a_tail_that_the_other_log_lacks() {
+        let given_up = history(&[(1, 5), (2, 9)], 14).runs;
+        let forks = |kept: &[(u32, u64)]| {
+            let epochs = [kept, &[(3 + Epoch::TIMELINE_GAP, 9)]].concat();
+            history(&epochs, 0).forks_within_a_timeline(&given_up)
+        };
+        assert!(!forks(&[(1, 3)]) && !forks(&[(1, 5)]) && !forks(&[(1, 5), (2, 4)]));
+        assert!(!forks(&[(1, 5), (2, 12)]) && !forks(&[(1, 4), (3, 1)]));
+        assert!(forks(&[(1, 6)]) && forks(&[(1, 5), (3, 2)]));
     }
 
     #[test]

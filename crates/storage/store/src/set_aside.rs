@@ -15,7 +15,7 @@ use std::sync::Arc;
 use candor_disk::{Buffer, FileKind};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{BackwardReader, Epochs, Segment};
+use crate::log::{BackwardReader, Epochs, Run, Segment};
 use crate::map::FlushMap;
 use crate::page::{self, Fingerprint, Stamp};
 use crate::rebuild::{self, Patchwork};
@@ -194,6 +194,11 @@ impl SetAsideSnapshot {
 
     pub fn timeline(&self) -> Epoch {
         self.map.epochs.timeline(self.copy.end)
+    }
+
+    /// Its whole log, epoch by epoch.
+    pub fn runs(&self) -> Vec<Run> {
+        self.map.epochs.runs(Position::START, self.copy.end)
     }
 
     /// `None` stands for a page that was never written. The error names one that the files lack.

@@ -1,14 +1,19 @@
 //! The logs beside the one that is restored, which may hold orders that it lacks.
 
+use std::collections::BTreeSet;
+
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Lsn, Position};
 
+use super::point::ENDLESS;
 use crate::{History, Result, UnixMs};
 
 /// The forcings and restores that a log has been through.
 pub struct Lineage {
     /// Where each of its timelines began, oldest first. The very first is left out.
     pub(super) starts: Vec<Lsn>,
+    /// Where each of its epochs began, oldest first.
+    pub(super) openings: Vec<Lsn>,
     pub(super) end: Position,
 }
 
@@ -25,7 +30,9 @@ impl Lineage {
         let count = self.shared_starts(other);
         let left_at = |log: &Self| log.starts.get(count).map_or(log.end, |it| it.position);
         let timeline = self.starts[..count].last().map_or(Epoch(0), |it| it.epoch);
-        match left_at(self).min(left_at(other)) {
+        // A forcing keeps a former active's uncommitted tail, which the next epoch had left out.
+        let next_epoch = self.first_unshared_opening(other, timeline);
+        match left_at(self).min(left_at(other)).min(next_epoch) {
             Position::START => Shared::Nothing,
             end if end == self.end => Shared::All,
             end => Shared::Until(timeline, end),
@@ -40,6 +47,15 @@ impl Lineage {
     /// Whether one of the two was forced or restored out of the other's past.
     pub fn has_branched_from(&self, other: &Self) -> bool {
         self.starts != other.starts && !matches!(self.shared_with(other), Shared::Nothing)
+    }
+
+    /// Where an epoch after `timeline` begins that only one of the two has.
+    fn first_unshared_opening(&self, other: &Self, timeline: Epoch) -> Position {
+        let [ours, theirs] = [self, other].map(|log| {
+            let later = log.openings.iter().filter(|it| it.epoch > timeline);
+            BTreeSet::from_iter(later.map(|it| (it.position, it.epoch)))
+        });
+        (ours.symmetric_difference(&theirs).next()).map_or(ENDLESS, |it| it.0)
     }
 
     fn shared_starts(&self, other: &Self) -> usize {

@@ -301,8 +301,14 @@ impl Point {
         let unlisted = (end > chain.end).then_some(end);
         match chain.resumes_at.or(unlisted) {
             Some(to) => Some(log.missing_log(chain.end, to).into()),
-            None => (self.succeeded_at > chain.end).then_some(Obstacle::Forced),
+            None => (self.succeeded_at > chain.end && !self.is_marked_whole(log))
+                .then_some(Obstacle::Forced),
         }
+    }
+
+    /// Then whatever else a later timeline began with was not yet saved at that time.
+    fn is_marked_whole(&self, log: &Timeline) -> bool {
+        self.succeeded_at != ENDLESS && self.mark(log).is_some_and(|it| it.until > self.at)
     }
 
     async fn follow(

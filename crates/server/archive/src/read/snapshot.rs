@@ -17,6 +17,8 @@ pub struct Snapshot {
     manifest: Manifest,
     /// The versions that the log has given to pages since the set began.
     changed: BTreeMap<PageId, Lsn>,
+    /// Where each epoch began, oldest first.
+    openings: Vec<Lsn>,
     pub(super) end: Position,
     has_later_changes: bool,
     /// The changes that were saved in the next millisecond, if those were asked for.
@@ -78,7 +80,12 @@ impl Snapshot {
         let manifest = point.timeline.manifest(point.set).await?;
         let lacking = manifest.lacking.iter();
         let mut changed = BTreeMap::from_iter(lacking.map(|(&it, &at)| (it, manifest.version(at))));
+        let mut openings = manifest.epochs.clone();
         let replay = point.replay(&manifest, |record| {
+            let is_opening = openings
+                .last()
+                .is_none_or(|it| it.epoch < record.lsn().epoch);
+            openings.extend(is_opening.then_some(record.lsn()));
             changed.extend(record.pages().map(|page| (page, record.lsn())));
             Ok(())
         });
@@ -88,6 +95,7 @@ impl Snapshot {
             timeline: point.timeline.clone(),
             manifest,
             changed,
+            openings,
             has_later_changes: reached.has_later_changes,
             end: reached.point.position,
             steps: Vec::new(),
@@ -137,6 +145,7 @@ impl Snapshot {
         }));
         Lineage {
             starts,
+            openings: self.openings.clone(),
             end: self.end,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_disk::{Buffer, DatabaseId};
 use candor_replica::{Input, NodeId, SetAsidePages};
-use candor_store::{Epoch, PageId, ReadId, VerifiedPage, WantedPages};
+use candor_store::{Epoch, PageId, ReadId, Run, VerifiedPage, WantedPages};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -30,6 +30,8 @@ pub(crate) enum SetAsideQuestion {
     Find(Box<WantedPages>),
     /// The pages of the entry with that path, as its own map has them.
     Read(String, Vec<PageId>),
+    /// The epochs of the entry with that path. It needs format level 5.
+    Runs(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub(crate) enum SetAsideAnswer {
         has_read_error: bool,
     },
     Read(Result<(Epoch, Vec<Option<Bytes>>), String>),
+    Runs(Result<Vec<Run>, String>),
 }
 
 impl Host {
@@ -84,6 +87,27 @@ impl Host {
                 .map(check)
                 .collect::<Result<_, _>>()?,
         ))
+    }
+
+    /// Whether such a copy and the database each have changes of their own in their last common timeline.
+    pub async fn forks_within_a_timeline(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        path: &str,
+    ) -> Result<bool, String> {
+        let question = SetAsideQuestion::Runs(path.to_owned());
+        let Some(SetAsideAnswer::Runs(runs)) = self.ask_set_aside(node, database, question).await
+        else {
+            return Err(format!("node {node} does not answer"));
+        };
+        let silent = || "the database's active does not answer".to_owned();
+        let active = self.assignment(database).ok_or_else(silent)?.active;
+        let asking = self.ask(active, Question::History(database));
+        match timeout(ANSWER_TIMEOUT, asking).await {
+            Ok(Response::History(kept)) => Ok(kept.forks_within_a_timeline(&runs?)),
+            _ => Err(silent()),
+        }
     }
 
     /// A node that runs a copy looks in its entries for that copy, which then supplies the others.
@@ -152,15 +176,20 @@ impl Host {
         let (host, config) = (self.clone(), store_config(self, database));
         self.0.runtime.spawn_blocking(move || {
             let own = host.0.volumes.of(database);
+            let folder_of = |path: &str| {
+                let holder = holders
+                    .iter()
+                    .find(|it| it.set_aside.entries().iter().any(|it| it.1 == path));
+                &holder.unwrap_or(&own).set_aside
+            };
             let answer = match question {
+                SetAsideQuestion::Runs(path) => {
+                    SetAsideAnswer::Runs(folder_of(&path).runs(config, &path))
+                }
                 SetAsideQuestion::Find(wanted) => host.0.volumes.find_pages(config, &wanted).into(),
                 SetAsideQuestion::Read(path, pages) => {
                     let send = |it: Option<VerifiedPage>| Some(Bytes::copy_from_slice(it?.image()));
-                    let holder = holders
-                        .iter()
-                        .find(|it| it.set_aside.entries().iter().any(|it| it.1 == path));
-                    let folder = &holder.unwrap_or(&own).set_aside;
-                    let read = folder.read_pages(config, &path, pages);
+                    let read = folder_of(&path).read_pages(config, &path, pages);
                     SetAsideAnswer::Read(
                         read.map(|it| (it.0, it.1.into_iter().map(send).collect())),
                     )

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, SegmentName};
 use candor_replica::EpochHistory;
 use candor_store::{
-    Config, Epoch, OpenMode, PageCache, PageId, SetAsideCopy, SetAsideSnapshot, Store,
+    Config, Epoch, OpenMode, PageCache, PageId, Run, SetAsideCopy, SetAsideSnapshot, Store,
     VerifiedPage, WantedPages,
 };
 
@@ -104,6 +104,14 @@ impl SetAside {
             timeline,
             read.map_err(|page| format!("{path} lacks page {page}"))?,
         ))
+    }
+
+    /// The entry's log, epoch by epoch.
+    pub fn runs(&self, config: Config, path: &str) -> Result<Vec<Run>, String> {
+        self.read_pages(config, path, vec![PageId(0)])?;
+        let last = self.snapshot.lock();
+        let opened = last.as_ref().filter(|it| it.0 == path);
+        (opened.map(|it| it.2.runs())).ok_or_else(|| "another entry is being read".to_owned())
     }
 
     /// It does not wait for a search.

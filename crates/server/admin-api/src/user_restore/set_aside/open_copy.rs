@@ -16,6 +16,7 @@ pub(crate) struct OpenCopy {
     database: DatabaseId,
     copy: SetAsideCopy,
     pages: Offline,
+    is_forked: Option<bool>,
 }
 
 impl OpenCopy {
@@ -33,7 +34,20 @@ impl OpenCopy {
             database,
             copy: copy.clone(),
             pages: Offline::new(timeline),
+            is_forked: None,
         })
+    }
+
+    /// Whether it had parted from the database before the timeline in which it did so ended.
+    pub(super) async fn is_forked(&mut self) -> Result<bool, ApiError> {
+        if let Some(known) = self.is_forked {
+            return Ok(known);
+        }
+        let SetAsideCopy { node, path } = &self.copy;
+        let asking = (self.host).forks_within_a_timeline(*node, self.database, path);
+        Ok(*self
+            .is_forked
+            .insert(asking.await.map_err(ApiError::Archive)?))
     }
 
     pub async fn query(&mut self, request: &Request, query: &Query) -> Result<Answer, ApiError> {

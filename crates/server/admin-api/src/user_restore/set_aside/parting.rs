@@ -29,7 +29,8 @@ impl Parting {
     ) -> Result<Self, ApiError> {
         let mut parting = Self::default();
         let level = then.ask(Query::Level).await?;
-        let has_records = matches!(level, Answer::Level(UID_HISTORY_LEVEL..));
+        let has_records =
+            matches!(level, Answer::Level(UID_HISTORY_LEVEL..)) && !is_forked(then).await?;
         parting.has_save_dates = matches!(level, Answer::Level(SAVE_DATES_LEVEL..));
         if has_records
             && then.timeline().await? != now.timeline().await?
@@ -65,6 +66,14 @@ impl Parting {
     /// Whether both sides have had the folder.
     pub fn was_common(&self, folder: FolderId) -> Option<bool> {
         self.common_ids.map(|it| folder.0 <= it.last_folder.0)
+    }
+}
+
+/// The records count by timelines, so they cannot tell where two logs parted within one.
+async fn is_forked(then: &mut Reader<'_>) -> Result<bool, ApiError> {
+    match then {
+        Reader::SetAside(copy, _) => copy.is_forked().await,
+        _ => Err(unexpected()),
     }
 }
 
