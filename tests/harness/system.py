@@ -17,15 +17,14 @@ def claim_ports(count=PORTS_PER_BLOCK - 1):
     blocks = list(range(20000, 30000 - size + 1, PORTS_PER_BLOCK))
     random.SystemRandom().shuffle(blocks)
     for first in blocks:
-        last = first + size - 1
-        try:
-            # Listening on the last port is the claim that other tests see.
-            _claims.append(socket.create_server(("127.0.0.1", last)))
-            for port in range(first, last):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
+            # A socket named after each block is the claim that other tests see, also while our nodes are down.
+            for block in range(first, first + size, PORTS_PER_BLOCK):
+                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0candor-ports-{block}")
+            for port in range(first, first + size):
                 socket.create_server(("127.0.0.1", port)).close()
+            _claims.append(claims.pop_all())
             return first
-        except OSError:
-            continue
     raise RuntimeError("no free block of ports in 20000-29999")
 
 
