@@ -235,7 +235,9 @@ async fn examine<S: MailService>(
             Err(Error::Diverged(_)) => false,
             same => same.map(|()| true)?,
         };
-        is_diverged = !is_same || listing.uid_next < shown;
+        let comes_back = |it: &Summary| it.uid < shown && find(&inventory, it.uid).is_none();
+        is_diverged =
+            !is_same || listing.uid_next < shown || listing.messages.iter().any(comes_back);
         let stays = |here: &Summary| {
             (listing.find(here.uid)).is_some_and(|it| !marks_deleted(&here.flags, &it.flags))
         };

@@ -1,7 +1,8 @@
 //! What an account remembers of transfers and UIDVALIDITYs, beyond the life of any folder.
 //!
 //! A source's UIDVALIDITY is *spent* once a UID under it may have named other mail here than it does
-//! at the source. Apps remember that, so a folder that is filled afresh then gets another.
+//! at the source, or apps may know expunges and MODSEQs under it that the source lacks.
+//! Apps remember that, so a folder that is filled afresh then gets another.
 //! Where the record of that may be missing, it is *doubtful*, and only an operator can say that it is not spent.
 
 use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
@@ -46,7 +47,9 @@ impl Spent {
             return Ok(());
         };
         let mut read = || {
-            let spent = Past::read(pages, tree)?.spent_in(listing.arrival.timeline(timeline));
+            let past = Past::read(pages, tree)?;
+            let was_live = past.is_cut_over;
+            let spent = past.spent_in(listing.arrival.timeline(timeline));
             self.is_all |= spent.is_all;
             self.is_doubtful |= spent.is_doubtful;
             self.take_samples_of(&spent);
@@ -58,8 +61,9 @@ impl Spent {
                 let folder: FolderState = records::require(pages, tree, &key)?;
                 let is_shifted =
                     |it: Origin| it.renumbered_from().is_none() && it.is_shifted(listing, timeline);
+                let is_ahead = folder.has_given_uids() || (was_live && folder.has_given_modseqs());
                 match folder.origin {
-                    Some(it) if folder.has_given_uids() || is_shifted(it) => {
+                    Some(it) if is_ahead || is_shifted(it) => {
                         self.insert(it.source_validity());
                     }
                     None if folder.uid_next > Uid(1) => {}
@@ -96,7 +100,13 @@ impl Past {
     ) -> Result<()> {
         let own = validity::original(folder);
         self.has_parted |= folder.origin.is_some();
-        if folder.has_given_uids() || (folder.origin.is_none() && folder.uid_next > Uid(1)) {
+        let is_spent = match folder.origin {
+            // Apps know its MODSEQs, and passes too may have raised those above the source's.
+            Some(_) if self.is_cut_over => true,
+            Some(_) => folder.has_given_uids() || folder.has_given_modseqs(),
+            None => folder.uid_next > Uid(1),
+        };
+        if is_spent {
             // An export has the folder's own.
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
@@ -142,5 +152,10 @@ impl FolderState {
     /// Of its own, since a transfer filled it.
     pub fn has_given_uids(&self) -> bool {
         (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.uid_next > it.uid_next)
+    }
+
+    /// For changes of flags or expunges, since a transfer filled it.
+    fn has_given_modseqs(&self) -> bool {
+        (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.highest_modseq > it.modseq)
     }
 }

@@ -88,6 +88,7 @@ impl ImapSource {
         let mut survey = Survey::default();
         let namespace = namespaces.choose(names.get(INBOX), &mut survey);
         survey.excluded = self.excluded.also_as_stored(&namespace);
+        let stored_names = Vec::from_iter(names.values().map(|it| it.stored_name(&namespace)));
         for (source_name, listed) in names {
             let foreign_prefix = namespaces.foreign_prefix(&source_name);
             if !listed.is_folder
@@ -106,9 +107,15 @@ impl ImapSource {
             }
             let opened = match self.examine(&source_name).await {
                 Err(refused @ Error::SourceRefused { .. }) if name != INBOX => {
-                    let what = format!(
-                        "folder {source_name:?}, as {refused}. If it is none, --exclude it"
-                    );
+                    let below = format!("{name}/");
+                    let advice = match stored_names.iter().any(|it| it.starts_with(&below)) {
+                        true => {
+                            "create it at the source. Excluding it would leave out those under it too"
+                        }
+                        false => "--exclude it",
+                    };
+                    let what =
+                        format!("folder {source_name:?}, as {refused}. If it is none, {advice}");
                     survey.note_unreadable(&name, Omitted::Content.of(what));
                     continue;
                 }

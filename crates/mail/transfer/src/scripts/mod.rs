@@ -5,6 +5,7 @@
 //! | is missing here | is stored | is stored, and made active only if none is |
 //! | differs from the one here | replaces it | is left out |
 //! | does not compile here | is left out, and if it is the active one, none is active | is left out |
+//! | is gone, or left out, while one here has its name | that one is renamed, so that nothing includes it | nothing changes |
 
 mod files;
 mod server;
@@ -12,13 +13,17 @@ mod server;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use candor_mail::{Answer, Change, INBOX, Query, ScriptEdit, ScriptRefusal};
+use candor_mail::{Answer, Change, INBOX, MAX_SCRIPT_NAME_BYTES, Query, ScriptEdit, ScriptRefusal};
 use candor_protocol::MailService;
 
 use crate::{Account, Error, Omission, Omitted, Result};
 
 /// Well above Candor's own limit, so that that is the one which is reported.
 const MAX_SOURCE_SCRIPTS: usize = 256;
+/// In the name of a script that is kept only since it may be the last copy.
+const RETIRED_MARK: &str = " (not from the source";
+/// Leaves room for that mark and a number.
+const RETIRED_STEM_BYTES: usize = MAX_SCRIPT_NAME_BYTES - 32;
 
 #[derive(Debug, Default)]
 pub struct SourceScripts {
@@ -49,6 +54,16 @@ fn check_count(scripts: usize) -> Result<()> {
     }
 }
 
+/// The names that `name` may get when it is retired, in their order.
+fn retired_names(name: &str) -> impl Iterator<Item = String> {
+    let end = (0..=RETIRED_STEM_BYTES).rfind(|&it| name.is_char_boundary(it));
+    let stem = &name[..end.unwrap_or(0)];
+    (1..).map(move |number| match number {
+        1 => format!("{stem}{RETIRED_MARK})"),
+        _ => format!("{stem}{RETIRED_MARK} {number})"),
+    })
+}
+
 impl<S: MailService> Account<S> {
     /// They must have been checked. It deletes none.
     pub async fn put_scripts(&self, scripts: &mut SourceScripts) -> Result<()> {
@@ -69,6 +84,9 @@ impl<S: MailService> Account<S> {
                     );
                     scripts.left_out.push(Omitted::Unwanted.of(what));
                     continue;
+                }
+                Answer::Script(Err(_)) if !is_cut_over => {
+                    self.recall_script(&name, &source).await?
                 }
                 _ => {}
             }
@@ -94,17 +112,47 @@ impl<S: MailService> Account<S> {
             return Err(Error::BadAnswer("no scripts"));
         };
         let may_activate = !is_cut_over || (has_stored_active && here.active.is_none());
-        if !may_activate || here.active == name {
-            return Ok(());
+        if may_activate && here.active != name {
+            let failure = "a script that was stored cannot be made active";
+            (self.edit_scripts(ScriptEdit::Activate { name }, failure)).await?;
         }
-        match self
-            .change(Change::EditScripts(ScriptEdit::Activate { name }))
-            .await?
-        {
+        match is_cut_over {
+            true => Ok(()),
+            false => self.retire_scripts(here.names, scripts).await,
+        }
+    }
+
+    /// Renames those of `names` that the pass has not brought. An `include` would still run them.
+    async fn retire_scripts(&self, mut names: Vec<String>, brought: &SourceScripts) -> Result<()> {
+        for from in names.clone() {
+            if brought.sources.contains_key(&from) || from.contains(RETIRED_MARK) {
+                continue;
+            }
+            let to = retired_names(&from).find(|it| !names.contains(it));
+            let to = to.expect("there is no end to them");
+            names.push(to.clone());
+            let failure = "a script that the source lacks cannot be renamed";
+            (self.edit_scripts(ScriptEdit::Rename { from, to }, failure)).await?;
+        }
+        Ok(())
+    }
+
+    /// A script that the source lacked only for a while gets its name back, and so takes no room twice.
+    async fn recall_script(&self, name: &str, source: &Bytes) -> Result<()> {
+        let from = retired_names(name).next().expect("there is no end to them");
+        let retired = self.query(Query::Script { name: from.clone() }).await?;
+        if matches!(retired, Answer::Script(Ok(it)) if it == source) {
+            let to = name.into();
+            // If this is refused, the script is stored afresh.
+            (self.change(Change::EditScripts(ScriptEdit::Rename { from, to }))).await?;
+        }
+        Ok(())
+    }
+
+    async fn edit_scripts(&self, edit: ScriptEdit, failure: &'static str) -> Result<()> {
+        match self.change(Change::EditScripts(edit)).await? {
             Answer::Script(Ok(_)) => Ok(()),
-            _ => Err(Error::BadAnswer(
-                "a script that was stored cannot be made active",
-            )),
+            _ => Err(Error::BadAnswer(failure)),
         }
     }
 }
