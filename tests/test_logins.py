@@ -141,6 +141,17 @@ class OwnRecords(LoginCase):
             self.user(*command)
             self.assert_ended(session, code)
 
+    def test_a_masters_idle_ends_without_any_news_of_the_account(self):
+        node, (user, master) = self.start(users=2, databases=1).nodes[0], map(address, range(2))
+        set_auth(node, {"master_users": [master]})
+        for first, command in [("SELECT INBOX", ("passwd", master, "--password", PASSWORD)), ("NOOP", ("suspend", master))]:
+            session = node.imap(f"{user}*{master}", PASSWORD)
+            session.ok(first)
+            session.socket.sendall(b"a IDLE\r\n")
+            self.assertRegex(session.line(), rb"^\+")
+            self.user(*command)
+            self.assertRegex(session.line(), rb"^\* BYE")
+
     def test_guesses_through_webmail_lock_out_only_the_guesser(self):
         node = self.start(users=45).nodes[0]
         set_auth(node, {"trusted_networks": ["127.0.0.2"]}, throttle=True, connections_per_address=40)

@@ -8,6 +8,7 @@ from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, address
 from harness.system import in_parallel, wait_until
+from test_logins import set_auth
 from test_upgrades import Steps
 
 ANN, BOB, LATE = address(0), address(1), "late@example.test"
@@ -68,6 +69,19 @@ class Restored(ArchiveCase, Migrations):
         self.flush()
         self.cluster = self.restore("earlier", "--at", before)
         self.assert_all_rise()
+
+    def test_a_master_who_logs_in_before_the_owner_sees_the_raised_value(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
+        self.flush()
+        before = moment()
+        self.migrate_all()
+        self.flush()
+        self.cluster = self.restore("earlier", "--at", before)
+        for node in self.cluster.nodes:
+            set_auth(node, {"master_users": [BOB]})
+            self.cluster.wait_healthy()
+        wait_until(lambda: self.login_result(BOB) == "OK", "a login")
+        self.assertGreater(self.validity(f"{ANN}*{BOB}"), HIGH)
 
     def test_a_low_migrated_value_comes_back_above_the_folder_that_replaced_it(self) -> None:
         self.start(databases=1, users=1).wait_healthy()

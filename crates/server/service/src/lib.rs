@@ -22,7 +22,11 @@ pub struct HostService {
     pub patience: Option<Patience>,
 }
 
-pub struct HostLookout(candor_host::Lookout, HostService);
+pub struct HostLookout {
+    account: candor_host::Lookout,
+    /// For a master's session, which ends when the master is locked out. With the call that checks that.
+    master: Option<Box<(candor_host::Lookout, Request)>>,
+}
 
 struct HostCaller<'a, C>(&'a mut C);
 
@@ -48,15 +52,20 @@ impl HostService {
         Self { master, ..self }
     }
 
-    async fn check_master(&self) -> Result<(), Refusal> {
-        let Some((account, incarnation)) = self.master.get() else {
-            return Ok(());
-        };
-        let request = Request {
+    /// A call that is refused once the master's own sessions have ended.
+    fn master_check(&self) -> Option<Request> {
+        let (account, incarnation) = self.master.get()?;
+        Some(Request {
             account: account.clone(),
             incarnation: Some(*incarnation),
             operation: Operation::Query(Query::Account),
             watch: None,
+        })
+    }
+
+    async fn check_master(&self) -> Result<(), Refusal> {
+        let Some(request) = self.master_check() else {
+            return Ok(());
         };
         // Boxed, or every session's future would have room for it.
         Box::pin(self.host.call(request)).await.map(drop)
@@ -117,17 +126,28 @@ impl Push for HostService {
     type Lookout = HostLookout;
 
     fn lookout(&self, account: &Address) -> HostLookout {
-        HostLookout(self.host.lookout(account), self.clone())
+        HostLookout {
+            account: self.host.lookout(account),
+            master: (self.master_check()).map(|it| Box::new((self.host.lookout(&it.account), it))),
+        }
     }
 }
 
 impl Lookout for HostLookout {
     async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
-        let reply = self.0.call(request).await?;
-        self.1.check_master().await.map(|()| reply)
+        let reply = self.account.call(request).await?;
+        if let Some((master, check)) = self.master.as_deref_mut() {
+            Box::pin(master.call(check.clone())).await?;
+        }
+        Ok(reply)
     }
 
-    fn stirred(&mut self) -> impl Future<Output = ()> + Send {
-        self.0.stirred()
+    async fn stirred(&mut self) {
+        let Some((master, _)) = self.master.as_deref_mut() else {
+            return self.account.stirred().await;
+        };
+        // Boxed, or every idling session would have room for both.
+        let both = [&mut self.account, master].map(|it| Box::pin(it.stirred()));
+        futures_util::future::select_all(both).await;
     }
 }

@@ -41,17 +41,6 @@ pub(super) struct Entry {
     pub new_name: Option<Address>,
 }
 
-impl From<NamedAccount> for Entry {
-    fn from(account: NamedAccount) -> Self {
-        Self {
-            holder: (account.first_address, account.profile.incarnation),
-            master: None,
-            expiry: None,
-            new_name: account.profile.naming.name,
-        }
-    }
-}
-
 impl<Service: MailService> Gate<Service> {
     /// `known` is given the claim's account, if there is one.
     pub(super) async fn check(
@@ -170,9 +159,19 @@ impl<Service: MailService> Gate<Service> {
             tracing::info!(client = %client.address, %account, "a suspended account tried to log in");
             return Err(Denial::Suspended);
         }
-        let raising = self.service.raise_validities(&record.first_address);
+        self.open(record).await
+    }
+
+    /// The only way from an account to an entry, so that no session sees a UIDVALIDITY that has fallen.
+    async fn open(&self, account: NamedAccount) -> Result<Entry, Denial> {
+        let raising = self.service.raise_validities(&account.first_address);
         raising.await.or(Err(Denial::Unavailable))?;
-        Ok(record.into())
+        Ok(Entry {
+            holder: (account.first_address, account.profile.incarnation),
+            master: None,
+            expiry: None,
+            new_name: account.profile.naming.name,
+        })
     }
 
     async fn create(&self, address: &Address) -> Result<NamedAccount, Denial> {
@@ -263,8 +262,9 @@ impl<Service: MailService> Gate<Service> {
             return Err(Denial::NotMaster);
         }
         let record = self.find(&account).await?.ok_or(Denial::NotMaster)?;
+        let opened = self.open(record).await?;
         tracing::warn!(%client, protocol, %master, %account, "a master user logged in");
-        Ok(record.into())
+        Ok(opened)
     }
 
     async fn judge(
