@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::admission::{self, PATIENCE_WITH_OTHERS};
 use super::command::{number, split_at_byte, unquoted};
 use super::connection::{Connection, Ending};
+use super::folded_keys::unfolded;
 use super::recipient::likely_account;
 use super::{Settings, reply::Reply};
 use crate::{MailService, Patience, Transport};
@@ -20,9 +21,6 @@ const MAX_LENGTH_DIGITS: usize = 4;
 /// Postfix sends about 30.
 const MAX_POLICY_LINES: usize = 256;
 const READ_BYTES: usize = 2048;
-/// Postfix folds a map's key in full. To Candor these letters differ.
-const FOLDED_LETTERS: [(&str, &str); 2] = [("ss", "ß"), ("σ", "ς")];
-const MAX_UNFOLDED: usize = 32;
 const NO_OBJECTION: &str = "DUNNO";
 
 /// Serves one mail server until it leaves or breaks the protocol.
@@ -154,29 +152,6 @@ impl<T: Transport, S: MailService> Session<T, S> {
     fn put_action(&mut self, action: &str) {
         (self.connection.output).extend(format!("action={action}\n\n").bytes());
     }
-}
-
-/// The key, and then the addresses that Postfix may have folded to it, those with fewer such letters first.
-fn unfolded(key: String) -> Vec<String> {
-    let (mut found, mut next) = (vec![key], 0);
-    while let Some(address) = found.get(next).cloned() {
-        for (folded, letter) in FOLDED_LETTERS {
-            let places = address
-                .char_indices()
-                .filter(|&(at, _)| address[at..].starts_with(folded));
-            for (at, _) in places {
-                if found.len() == MAX_UNFOLDED {
-                    return found;
-                }
-                let other = [&address[..at], letter, &address[at + folded.len()..]].concat();
-                if !found.contains(&other) {
-                    found.push(other);
-                }
-            }
-        }
-        next += 1;
-    }
-    found
 }
 
 /// Takes the steps of a RCPT that is its message's only one. `None` is an address that is not UTF-8.

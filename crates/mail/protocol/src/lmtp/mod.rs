@@ -5,6 +5,7 @@ mod command;
 pub(crate) mod connection;
 mod data;
 mod filing;
+mod folded_keys;
 pub mod lookups;
 mod recipient;
 mod recording;
