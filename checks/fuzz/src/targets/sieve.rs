@@ -19,6 +19,7 @@ pub fn run(input: &[u8]) {
         content,
         bytes: content.len() as u64,
         spell_folder: None,
+        personal_names: None,
         folders: &[Folder {
             name: "Junk".into(),
             uses: vec!["\\Junk"],

@@ -16,7 +16,7 @@ mod vacation;
 mod variables;
 
 pub use compile::{LATER_EXTENSIONS, extensions};
-pub use message::{Folder, Message, header_bytes};
+pub use message::{Folder, Message, PersonalNames, header_bytes};
 pub use program::{Included, Needs, Script, ScriptName};
 pub use run::{Filing, MAX_REDIRECTS, Outcome, Tracked};
 pub use spam::SpamScale;

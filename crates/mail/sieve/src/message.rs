@@ -34,6 +34,8 @@ pub struct Message<'a> {
     pub folders: &'a [Folder],
     /// Spells a name as those of `folders` are spelled.
     pub spell_folder: Option<fn(&str) -> String>,
+    /// Present if included personal scripts know the folders by other names than the outermost does.
+    pub personal_names: Option<PersonalNames<'a>>,
     /// Those of [`Self::earlier_deliveries`] that are known to be another account's.
     pub namesakes: &'a [String],
     /// May be left zero unless the script needs the time.
@@ -45,6 +47,13 @@ pub struct Message<'a> {
     pub spam_scale: Option<&'a SpamScale>,
     /// Those with which an earlier script has kept it.
     pub flags: &'a [String],
+}
+
+#[derive(Clone, Copy)]
+pub struct PersonalNames<'a> {
+    pub folders: &'a [Folder],
+    /// Gives the outermost script's name for a folder.
+    pub translate: &'a (dyn Fn(&str) -> String + Sync),
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{Address, Namespace, Refusal};
-use candor_sieve::{Error, Folder, Message, Needs, Outcome, Script, ScriptName};
+use candor_sieve::{Error, Folder, Message, Needs, Outcome, PersonalNames, Script, ScriptName};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -30,7 +30,7 @@ pub(crate) struct Held {
     pub included: Vec<(ScriptName, Result<Held, Error>)>,
     form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
-    /// Absent if it names folders as they are stored.
+    /// Absent if neither it nor what it includes names folders otherwise than they are stored.
     namespace: Option<Arc<Namespace>>,
 }
 
@@ -92,7 +92,9 @@ impl Held {
 
     /// An account's own script names folders as its apps do. The site's is the same for all.
     pub fn set_namespace(&mut self, namespace: &Namespace) {
-        if !self.is_of_site() && *namespace != Namespace::PLAIN {
+        let has_own = |it: &(ScriptName, _)| matches!(it.0, ScriptName::Personal(_));
+        let runs_own = !self.is_of_site() || self.included.iter().any(has_own);
+        if runs_own && *namespace != Namespace::PLAIN {
             self.namespace = Some(namespace.clone().into());
         }
     }
@@ -106,6 +108,14 @@ impl Held {
             name: namespace.shown(&it.name),
             uses: it.uses.clone(),
         }));
+        if self.is_of_site() {
+            let translate = &|name: &str| namespace.stored_leniently(name);
+            let message = Message {
+                personal_names: Some(PersonalNames { folders, translate }),
+                ..*message
+            };
+            return self.run_as_written(&message, fuel);
+        }
         let mut outcome = self.run_as_written(
             &Message {
                 folders,

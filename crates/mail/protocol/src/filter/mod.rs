@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Filing, Flags, Incarnation, Operation, Query, Refusal, Uses, canonical_name,
+    Address, Answer, Flags, Incarnation, Operation, Query, Refusal, Uses, canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
@@ -45,6 +45,7 @@ pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
 pub(crate) use upload::{check_upload, offered_extensions};
 pub(crate) use verdict::{Remarks, Verdict};
+use verdict::{add, flags_named};
 
 /// A run that needs more starts again on a thread of its own, so that it holds up no other session.
 const INLINE_FUEL: usize = 200_000;
@@ -163,9 +164,9 @@ impl Filtering {
         };
         let mut tracked = Vec::new();
         // By a later `fileinto` of the same folder, whose flags then count.
-        let mut is_keep_outdone = false;
+        let (mut is_keep_outdone, mut is_handed_on) = (false, true);
         for (place, script) in self.scripts.iter().enumerate() {
-            let Some(flags) = keep.clone() else {
+            let Some(flags) = keep.clone().filter(|_| is_handed_on) else {
                 break;
             };
             let mut duplicates = duplicates_of(script);
@@ -232,9 +233,12 @@ impl Filtering {
                 let is_saved = is_kept || !filings.is_empty() || !outcome.filings.is_empty();
                 let unsent = sender.send(&outcome, is_saved).await?;
                 redirects.extend(unsent.for_now);
+                outcome.redirects.retain(|it| !unsent.refused.contains(it));
                 remarks.redirected_to.append(&mut outcome.redirects);
-                lacks_redirect |= unsent.is_any_refused;
+                lacks_redirect |= !unsent.refused.is_empty();
             }
+            // One that is kept only for want of a redirect is not handed on, or the next script could discard it.
+            is_handed_on = outcome.keep.is_some();
             if lacks_redirect {
                 remarks.has_failed = true;
                 self.keep_for_good(&mut outcome, flags);
@@ -365,6 +369,7 @@ impl Filtering {
                 bytes: bytes + filtering.trace.len() as u64,
                 folders: &facts.folders,
                 spell_folder: Some(canonical_name),
+                personal_names: None,
                 namesakes: &facts.namesakes,
                 unix_seconds: facts.unix_seconds,
                 duplicates: &facts.duplicates,
@@ -394,34 +399,6 @@ fn saves(run: Option<Result<Outcome, Error>>) -> bool {
     run.and_then(Result::ok).is_none_or(|it| {
         it.rejection.is_none() && (it.keep.is_some() || it.has_loop || !it.filings.is_empty())
     })
-}
-
-fn flags_named(names: Vec<String>) -> Flags {
-    let mut flags = Flags::default();
-    for name in names {
-        match name.as_str() {
-            "\\Seen" => flags.system |= Flags::SEEN,
-            "\\Answered" => flags.system |= Flags::ANSWERED,
-            "\\Flagged" => flags.system |= Flags::FLAGGED,
-            "\\Deleted" => flags.system |= Flags::DELETED,
-            "\\Draft" => flags.system |= Flags::DRAFT,
-            _ => flags.keywords.push(name),
-        }
-    }
-    flags
-}
-
-/// A folder gets a message once, with the flags that were named last (RFC 5232, section 3).
-fn add(filings: &mut Vec<Filing>, folder: &str, names: Vec<String>, creates: Option<Uses>) {
-    let (folder, flags) = (canonical_name(folder), flags_named(names));
-    match filings.iter_mut().find(|it| it.folder == folder) {
-        Some(same) => (same.flags, same.creates) = (flags, creates.or(same.creates)),
-        None => filings.push(Filing {
-            folder,
-            flags,
-            creates,
-        }),
-    }
 }
 
 async fn folders(service: &impl MailService, account: &Address) -> Result<Arc<[Folder]>, Refusal> {

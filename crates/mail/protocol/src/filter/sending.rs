@@ -33,7 +33,7 @@ pub(super) struct Sender<'a, S> {
 #[derive(Default)]
 pub(super) struct Unsent {
     pub for_now: Vec<Redirect>,
-    pub is_any_refused: bool,
+    pub refused: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,7 +100,7 @@ impl<S: MailService> Sender<'_, S> {
             .await?
             {
                 Ok(()) => {}
-                Err(Failure::Refused(_)) => unsent.is_any_refused = true,
+                Err(Failure::Refused(_)) => unsent.refused.push(redirect.to),
                 Err(failure) => {
                     is_down = !matches!(failure, Failure::PutOff(_));
                     unsent.for_now.push(redirect);

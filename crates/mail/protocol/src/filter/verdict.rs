@@ -1,6 +1,6 @@
 //! What the scripts have decided for one recipient.
 
-use candor_mail::{Change, Filing, Flags, Redirect, Refusal};
+use candor_mail::{Change, Filing, Flags, Redirect, Refusal, Uses, canonical_name};
 
 /// What a string takes beside its text.
 const STRING_BYTES: usize = 48;
@@ -54,5 +54,38 @@ impl Verdict {
         let filings = self.filings().iter();
         let strings = filings.flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
         strings.map(|it| STRING_BYTES + it.len()).sum()
+    }
+}
+
+pub(super) fn flags_named(names: Vec<String>) -> Flags {
+    let mut flags = Flags::default();
+    for name in names {
+        match name.as_str() {
+            "\\Seen" => flags.system |= Flags::SEEN,
+            "\\Answered" => flags.system |= Flags::ANSWERED,
+            "\\Flagged" => flags.system |= Flags::FLAGGED,
+            "\\Deleted" => flags.system |= Flags::DELETED,
+            "\\Draft" => flags.system |= Flags::DRAFT,
+            _ => flags.keywords.push(name),
+        }
+    }
+    flags
+}
+
+/// A folder gets a message once, with the flags that were named last (RFC 5232, section 3).
+pub(super) fn add(
+    filings: &mut Vec<Filing>,
+    folder: &str,
+    names: Vec<String>,
+    creates: Option<Uses>,
+) {
+    let (folder, flags) = (canonical_name(folder), flags_named(names));
+    match filings.iter_mut().find(|it| it.folder == folder) {
+        Some(same) => (same.flags, same.creates) = (flags, creates.or(same.creates)),
+        None => filings.push(Filing {
+            folder,
+            flags,
+            creates,
+        }),
     }
 }

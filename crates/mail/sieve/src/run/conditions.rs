@@ -78,7 +78,7 @@ fn add_addresses<'a>(
 impl<'a> Run<'a> {
     pub(super) fn test(&mut self, test: &Test) -> Result<bool, Problem> {
         self.fuel.spend(Fuel::STEP)?;
-        let folders = self.message.folders;
+        let folders = (self.personal_names()).map_or(self.message.folders, |it| it.folders);
         Ok(match test {
             Test::Constant(holds) => *holds,
             Test::Fail(why) => return Err(Problem::invalid(why)),

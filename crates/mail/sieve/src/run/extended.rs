@@ -27,7 +27,13 @@ pub struct Tracked {
     pub counts_from_last: bool,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    /// They hold in a personal script, and in all that it includes.
+    pub(super) fn personal_names(&self) -> Option<crate::PersonalNames<'a>> {
+        let is_personal = |it: &&ScriptName| matches!(it, ScriptName::Personal(_));
+        (self.message.personal_names).filter(|_| self.running.iter().any(is_personal))
+    }
+
     pub(super) fn include(
         &mut self,
         name: &ScriptName,

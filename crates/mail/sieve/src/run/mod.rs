@@ -192,8 +192,11 @@ impl Run<'_> {
                 self.fuel.spend(Fuel::STEP * self.message.folders.len())?;
                 let special = (special_use.as_ref())
                     .and_then(|wanted| self.message.folders.iter().find(|it| it.has_use(wanted)));
-                let folder =
-                    special.map_or_else(|| self.expand(folder), |it| Ok(it.name.clone()))?;
+                let folder = match (special, self.personal_names()) {
+                    (Some(special), _) => special.name.clone(),
+                    (None, Some(names)) => (names.translate)(&self.expand(folder)?),
+                    (None, None) => self.expand(folder)?,
+                };
                 let Outcome {
                     filings,
                     filings_before_keep,
