@@ -2,6 +2,7 @@
 
 mod anchors;
 mod creating;
+mod landing;
 mod leftovers;
 mod s3;
 mod slow_links;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Flaw, Result, UnixMs};
 use anchors::is_missing;
+use landing::Landmarks;
 use slow_links::Link;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -63,6 +65,7 @@ pub struct Bucket {
     counters: Arc<Counters>,
     /// See [`Self::anchored_by`].
     anchors: Arc<[String]>,
+    landmarks: Option<Arc<Landmarks>>,
 }
 
 /// What lies directly under a prefix, by the last part of each name.
@@ -124,6 +127,7 @@ impl Bucket {
             folder: folder.map(Arc::new),
             counters: Arc::default(),
             anchors: Arc::default(),
+            landmarks: None,
         }
     }
 
@@ -188,7 +192,7 @@ impl Bucket {
         let put = self.upload(&path, bytes);
         (put.await?).ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
         (self.counters.bytes_written).fetch_add(length, Ordering::Relaxed);
-        Ok(())
+        self.check_landing(name).await
     }
 
     /// [`Self::put`] for an object that changes every few seconds. In a folder it is written in
@@ -198,7 +202,10 @@ impl Bucket {
             let content = bytes.clone();
             let write = move || write_in_place(&path, &content).unwrap_or(false);
             let written = async { Ok(tokio::task::spawn_blocking(write).await.is_ok_and(|it| it)) };
-            if self.request(written).await? == Some(true) && self.get(name).await? == bytes {
+            if self.request(written).await? == Some(true)
+                && self.check_landing(name).await.is_ok()
+                && self.get(name).await? == bytes
+            {
                 (self.counters.bytes_written).fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 return Ok(());
             }

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::completeness::TailEnds;
 use crate::error::damage;
 use crate::format::Refusal;
+use crate::label::label_objects;
 use crate::read::{Caches, Reserver, RestoreBounds, Served, When};
 use crate::{
     ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
@@ -65,8 +66,10 @@ struct Catalogue {
 impl History {
     /// Makes no request.
     pub fn new(bucket: Bucket, key: Key, description: Description) -> Self {
+        let name = description.name();
+        let landmarks = [description_objects(&name), label_objects(&name)].concat();
         Self(Arc::new(Shared {
-            bucket,
+            bucket: bucket.with_landmarks(format!("{name}/"), landmarks),
             description,
             key,
             caches: Caches::default(),

@@ -316,7 +316,7 @@ impl History {
     }
 
     fn label_objects(&self) -> [String; 2] {
-        [1, 2].map(|copy| format!("{}/label-{copy}", self.description().name()))
+        label_objects(&self.description().name())
     }
 
     async fn stored_label(&self) -> Result<Option<Stored>> {
@@ -346,6 +346,10 @@ impl History {
         let bytes = self.bucket().get(object).await?;
         Ok(note::decode(&bytes, &self.seal(object)).map_err(|flaw| flaw.of(object))?)
     }
+}
+
+pub(crate) fn label_objects(history: &str) -> [String; 2] {
+    [1, 2].map(|copy| format!("{history}/label-{copy}"))
 }
 
 fn probe_object(probe: u64) -> String {

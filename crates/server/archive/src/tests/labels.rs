@@ -268,3 +268,17 @@ async fn a_copy_from_before_a_nodes_first_marks_does_not_pass_for_the_archive() 
         Some(Mismatch::OlderCopy)
     );
 }
+
+#[tokio::test]
+async fn a_write_that_goes_under_the_bare_mount_point_fails() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    let object = format!("{}/object", node.description().name());
+    // The second round finds the strays of the first, which it could write in place.
+    for (volume, lands) in [("bare", false), ("bare", false), ("old", true)] {
+        volumes.mount(volume);
+        let put = node.bucket().put(&object, "one".into(), |_| false).await;
+        let overwritten = node.bucket().overwrite(&object, "two".into()).await;
+        assert_eq!([put.is_ok(), overwritten.is_ok()], [lands; 2], "{volume}");
+    }
+}
