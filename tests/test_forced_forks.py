@@ -66,15 +66,35 @@ class ForcedForks(LockoutCase):
             bodies = session.bodies().values()
         return [body.split(b"Subject: ")[1].split()[0].decode() for body in bodies]
 
-    def test_put_back_does_not_take_saved_mail_for_deleted(self) -> None:
-        witness = self.fork_and_force(lambda: self.deliver([ANN], 2))
+    def return_to_be_set_aside(self, witness: Node) -> None:
         self.confirm()
         witness.start()
         wait_until(lambda: list(witness.data.glob("set-aside/*-diverged")), "it to be set aside")
         self.cluster.wait_healthy()
+
+    def test_put_back_does_not_take_saved_mail_for_deleted(self) -> None:
+        self.return_to_be_set_aside(self.fork_and_force(lambda: self.deliver([ANN], 2)))
         self.assertEqual(self.cluster.command("database put-back", 0).returncode, 1)
         self.order("database put-back", 0, "--with-undecided", "--accept-differences")
         self.assertEqual(self.subjects()[-2:], ["mail-1", "mail-2"])
+
+    def test_put_back_still_names_the_expunges_and_deleted_folders_that_it_does_not_repeat(self) -> None:
+        def do(*commands: str) -> None:
+            with contextlib.closing(self.cluster.living().imap(ANN)) as session:
+                for command in commands:
+                    session.ok(command)
+
+        def work() -> None:
+            do("DELETE Private", "SELECT INBOX", r"STORE 1:2 +FLAGS (\Deleted)", "EXPUNGE")
+            self.deliver([ANN])
+
+        self.deliver([ANN], 2)
+        do("CREATE Private")
+        self.return_to_be_set_aside(self.fork_and_force(work))
+        done = self.cluster.command("database put-back", 0, "--with-undecided")
+        self.assertEqual(done.returncode, 1)
+        self.assertRegex(done.stdout, r'\d+ expunged from "INBOX"')
+        self.assertIn('it has no folder "Private"', done.stdout)
 
     def test_a_restore_finds_a_new_password_that_the_forcing_gave_up(self) -> None:
         self.fork_and_force(lambda: (self.change_password(ANN), self.flush()))

@@ -4,6 +4,7 @@ import contextlib
 import json
 import time
 
+from harness.accounts import maildir
 from harness.cluster import PASSWORD, Cluster, address, candor
 from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
@@ -232,7 +233,8 @@ class Fleet(LockoutCase):
     def plan_fleet(self, *arguments: str) -> RestoringFleet:
         bucket = MeteredBucket(self.archive.path)
         self.addCleanup(bucket.shutdown)
-        fleet = RestoringFleet(self.folder / f"new-{time.monotonic_ns()}", bucket, 3, "--archive-key", self.key, *arguments)
+        folder = self.folder / f"new-{time.monotonic_ns()}"
+        fleet = RestoringFleet(folder, bucket, 3, "--archive-key", self.key, *arguments)
         self.addCleanup(fleet.destroy)
         return fleet
 
@@ -292,6 +294,16 @@ class Fleet(LockoutCase):
         done = candor("hold", "export", ANN, self.folder / "kept", "--config", fleet.living().entry["config"])
         self.assertEqual(done.returncode, 0, done.stderr)
         self.assertIn(b"Subject: evidence", b"".join(it.read_bytes() for it in self.folder.glob("kept/**/cur/*")))
+
+    def test_a_migration_from_after_the_plan_makes_no_uidvalidity_fall(self) -> None:
+        self.flush()
+        fleet = self.plan_fleet()
+        self.order("migrate", ANN, "--from", maildir(self.folder / "source", 3_000_000_000, "moved"))
+        shown = self.validity(ANN)
+        self.cluster.destroy()
+        self.start_fleet(fleet)
+        self.confirm()
+        self.assertGreater(self.validity(ANN), shown)
 
     def test_so_it_does_after_etcd_has_been_wiped(self) -> None:
         before = self.archived_moment()

@@ -8,6 +8,8 @@
 
 **Fix.** The archive's lineages compare where each epoch began. `put-back` asks whether both logs go on beyond their common end within one timeline. If so it does without the folders' records, so that mail is undecided unless later mail shows that both had it. A timeline that is marked as complete beyond a moment is whole for that moment, wherever the next one begins.
 
-**Cost.** After such a forcing the operator must choose `--with-undecided` or `--without-undecided`. Each request of `put-back` asks two more questions.
+The first version of this fix also stopped `put-back` from naming the copy's expunges, moves and deleted folders, as the tester of these fixes found. For those lines it now goes by the records, which can only name too much.
 
-**Tests.** `test_forced_forks`, whose three tests fail without the fixes, and `a_forcing_forks_a_timeline_only_if_it_keeps_a_tail_that_the_other_log_lacks`.
+**Cost.** Lost mail of a folder that was renamed since goes to a folder of the old name. After such a forcing the operator must choose `--with-undecided` or `--without-undecided`. Each request of `put-back` asks two more questions.
+
+**Tests.** `test_forced_forks`, whose tests fail without the fixes, and `a_forcing_forks_a_timeline_only_if_it_keeps_a_tail_that_the_other_log_lacks`.

@@ -8,6 +8,8 @@
 
 **Fix.** After each write of a history's object to a folder, and before it is read back, the node opens the folder once, and looks in it for both the object and a label or description. If either is missing, the archive counts as unavailable, and the write is repeated later.
 
+With that alone, hundreds of short unmounts still made a node write labels and a description under the mount point, since it took them for lost. It now calls those missing only between two sightings of a label. No test shows that race.
+
 **Cost.** One more look at the folder for each write. Not timed. The stray object stays under the mount point. If a whole older copy of the archive lies there, a write in that moment is still not noticed.
 
 **Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`.

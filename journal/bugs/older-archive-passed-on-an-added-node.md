@@ -6,8 +6,8 @@
 
 **Cause.** A node recognises an older copy by its own marks. This copy had none of that node's, which counted as no evidence.
 
-**Fix.** A node that has saved marks, and finds neither them nor the object that repeats their number, takes the archive for an older copy.
+**Fix.** A node that has saved marks, and finds neither them nor the object that repeats their number, takes the archive for an older copy. The tester of these fixes then found that marks from before an `archive resume` passed too, so those count as absent.
 
 **Cost.** If both objects are really lost, uploads wait for `candor archive resume`.
 
-**Tests.** `a_copy_from_before_a_nodes_first_marks_does_not_pass_for_the_archive`.
+**Tests.** `a_copy_from_before_a_nodes_first_marks_does_not_pass_for_the_archive`, and the test after it.

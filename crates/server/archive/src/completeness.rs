@@ -65,8 +65,9 @@ fn furthest(all: impl Iterator<Item = TailEnds>) -> TailEnds {
 type ReadMarks = std::result::Result<NodeMarks, Damaged>;
 
 impl Saved {
+    /// What was saved under another id of the archive is from before this one.
     fn is_after(self, found: Self) -> bool {
-        self.archive == found.archive && self.serial > found.serial
+        self.archive != found.archive || self.serial > found.serial
     }
 }
 

@@ -154,9 +154,12 @@ impl History {
 
     /// The same history, for a reader that must not take an outage for missing objects.
     pub fn anchored(&self) -> Self {
-        let anchors = description_objects(&self.description().name());
+        self.anchored_by(&description_objects(&self.description().name()))
+    }
+
+    pub(crate) fn anchored_by(&self, anchors: &[String]) -> Self {
         Self::new(
-            self.bucket().anchored_by(&anchors),
+            self.bucket().anchored_by(anchors),
             self.0.key.clone(),
             self.description().clone(),
         )

@@ -275,11 +275,13 @@ impl History {
     /// description again where they are damaged. Returns those.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
         let stored = self.to_store(self.check_label().await?);
-        let mut damaged = self.damaged_labels().await?;
+        // Or an unmount would have them written under the mount point, which would then look like an archive.
+        let archive = self.anchored_by(&self.label_objects());
+        let mut damaged = archive.damaged_labels().await?;
         for it in &damaged {
             self.put_label(&it.object, stored).await?;
         }
-        damaged.extend(self.describe().await?);
+        damaged.extend(archive.describe().await?);
         Ok(damaged)
     }
 

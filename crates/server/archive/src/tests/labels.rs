@@ -282,3 +282,16 @@ async fn a_write_that_goes_under_the_bare_mount_point_fails() {
         assert_eq!([put.is_ok(), overwritten.is_ok()], [lands; 2], "{volume}");
     }
 }
+
+#[tokio::test]
+async fn nor_does_a_copy_with_only_its_marks_from_before_a_resume() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    save_marks(&node).await.unwrap();
+    take_over(&node, Takeover::Resume).await.unwrap();
+    volumes.run("cp -a old new");
+    volumes.mount("new");
+    save_marks(&node).await.unwrap();
+    volumes.mount("old");
+    assert_eq!(mismatch(node.join().await), Some(Mismatch::OlderCopy));
+}

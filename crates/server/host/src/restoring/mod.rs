@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, Bucket, History, Key, RestoreBounds, UnixMs};
-use candor_cluster::Safeguards;
+use candor_cluster::{Safeguards, ValidityMarks};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::LIFT_STEP_SECONDS;
 use candor_replica::NodeId;
@@ -289,11 +289,13 @@ impl Restoring {
         if !source.has_every_order {
             undone.dropped = Safeguards::unknown().dropped;
         }
+        let validities =
+            ValidityMarks::after_restore(&self.runtime.block_on(history.validity_notes())?);
         // Before the seals, so that the database never serves without them.
         let note = || {
             host.0
                 .runtime
-                .block_on(host.note_restore(id, undone.clone()))
+                .block_on(host.note_restore(id, undone.clone(), validities))
         };
         while let Err(error) = note() {
             tracing::warn!("database {id}: its restore waits for the coordinator: {error}");

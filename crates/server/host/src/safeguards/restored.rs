@@ -4,7 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, History, UnixMs};
-use candor_cluster::{CoordinatorError, Orders, Safeguard, Safeguards, sleep_aligned};
+use candor_cluster::{
+    CoordinatorError, Orders, Safeguard, Safeguards, ValidityMarks, sleep_aligned,
+};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::Refusal;
 use candor_store::Config;
@@ -73,15 +75,17 @@ impl Host {
         Ok((noted, is_remembered))
     }
 
-    /// The cluster's first hold may be later than the restore's plan, which then does not tell of it.
+    /// The restore's plan does not tell of a first hold or of UIDVALIDITYs that came after it.
     pub(crate) async fn note_restore(
         &self,
         database: DatabaseId,
         undone: Safeguards,
+        validities: ValidityMarks,
     ) -> Result<(), CoordinatorError> {
-        if has_hold(&undone) {
+        if has_hold(&undone) || !self.validity_marks().covers(validities) {
             let note = |orders: &mut Orders| {
-                orders.members.has_had_holds = true;
+                orders.members.has_had_holds |= has_hold(&undone);
+                orders.members.validities.merge(validities);
                 Ok::<_, CoordinatorError>(())
             };
             self.0.coordinator.change_orders(note).await?;

@@ -15,11 +15,15 @@ pub(super) struct Parting {
     pub first_own_uids: BTreeMap<u32, Uid>,
     /// The folders whose records gave that UID. For the others it follows from the messages that look alike.
     pub recorded: BTreeSet<u32>,
+    /// What each folder's record gives as that UID, but no more than the first that names two messages.
+    recorded_uids: BTreeMap<u32, Uid>,
     /// Without them, a move that both sides made can look like a message that both have had all along.
     pub has_save_dates: bool,
     /// By folder.
     pub last_common_changes: BTreeMap<u32, ModSeq>,
     pub common_ids: Option<IdsGiven>,
+    /// What the records say, if the logs have forked within a timeline. The true parting may be earlier.
+    latest: Option<Box<Parting>>,
 }
 
 impl Parting {
@@ -27,11 +31,30 @@ impl Parting {
         (then, old): (&mut Reader<'_>, &Inventory),
         (now, present): (&mut Reader<'_>, &Inventory),
     ) -> Result<Self, ApiError> {
-        let mut parting = Self::default();
         let level = then.ask(Query::Level).await?;
-        let has_records =
-            matches!(level, Answer::Level(UID_HISTORY_LEVEL..)) && !is_forked(then).await?;
+        let has_records = matches!(level, Answer::Level(UID_HISTORY_LEVEL..));
+        let mut parting = Self::read((then, old), (now, present), has_records).await?;
+        if has_records && is_forked(then).await? {
+            parting = Self {
+                latest: Some(parting.into()),
+                ..Self::read((then, old), (now, present), false).await?
+            };
+        }
         parting.has_save_dates = matches!(level, Answer::Level(SAVE_DATES_LEVEL..));
+        Ok(parting)
+    }
+
+    /// For naming what the copy has removed, where one line too many does no harm.
+    pub fn at_the_latest(&self) -> &Self {
+        self.latest.as_deref().unwrap_or(self)
+    }
+
+    async fn read(
+        (then, old): (&mut Reader<'_>, &Inventory),
+        (now, present): (&mut Reader<'_>, &Inventory),
+        has_records: bool,
+    ) -> Result<Self, ApiError> {
+        let mut parting = Self::default();
         if has_records
             && then.timeline().await? != now.timeline().await?
             && let Answer::IdsGiven(ours) = then.ask(Query::IdsGiven).await?
@@ -49,6 +72,7 @@ impl Parting {
                 true => recorded(then, now, folder).await?,
                 false => None,
             };
+            (parting.recorded_uids).extend(recorded.map(|it| (folder.0, it.0.min(first_unlike))));
             let (uid, modseq) = recorded.filter(|it| it.0 <= first_unlike).unzip();
             parting.recorded.extend(uid.map(|_| folder.0));
             let uid = uid.or(alike.max().map(Uid));
@@ -61,6 +85,10 @@ impl Parting {
     /// Whether both sides have had it in that place.
     pub fn was_shared(&self, message: &Message) -> bool {
         self.first_own_uids.get(&message.folder.0) > Some(&message.uid)
+    }
+
+    pub fn may_have_been_shared(&self, message: &Message) -> bool {
+        self.was_shared(message) || self.recorded_uids.get(&message.folder.0) > Some(&message.uid)
     }
 
     /// Whether both sides have had the folder.

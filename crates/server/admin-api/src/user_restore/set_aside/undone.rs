@@ -84,7 +84,7 @@ impl Sides<'_> {
         let arrived = BTreeMap::from_iter(arrived.map(|it| (outline(it), it.folder.0)));
         let mut counts = BTreeMap::<_, u64>::new();
         for (place, message) in &self.present.messages {
-            if self.parting.was_shared(message)
+            if self.parting.at_the_latest().may_have_been_shared(message)
                 && !self.old.messages.contains_key(place)
                 && let Some(from) = names.get(&place.0)
             {
@@ -133,7 +133,8 @@ impl Sides<'_> {
             }
         }
         for (id, name) in &names {
-            if !old_names.contains_key(id) && self.parting.was_common(FolderId(*id)) == Some(true) {
+            let was_common = self.parting.at_the_latest().was_common(FolderId(*id));
+            if !old_names.contains_key(id) && was_common == Some(true) {
                 found.push(format!("it has no folder {name:?}"));
             }
         }
