@@ -65,6 +65,20 @@ class Folders(Moving):
         self.assertEqual(self.migrate(source, "--final"), (0, "identical"))
         self.assertEqual(len(self.node.imap(USER).bodies("Tax.Old")), 1)
 
+    def test_one_that_is_made_again_for_hidden_mail_gets_no_use_that_expires(self):
+        source = self.dovecot()
+        old = source.imap(USER)
+        old.ok("CREATE Junk")
+        for folder in ("INBOX", "Junk"):
+            old.ok(f"APPEND {folder}", mail.message(folder))
+        self.migrate(source)
+        old.ok("DELETE Junk")
+        self.migrate(source)
+        self.cluster.command("user unhide", USER).check_returncode()
+        session = self.node.imap(USER)
+        self.assertEqual(len(session.bodies("Junk")), 1)
+        self.assertNotIn(b"\\Junk", session.ok('LIST "" Junk').untagged[0])
+
     @unittest.expectedFailure
     def test_a_new_one_keeps_its_uidvalidity_after_one_of_very_many_was_deleted(self):
         source = self.dovecot()

@@ -123,6 +123,17 @@ impl Mailbox<'_> {
         self.save(pages).map(|()| named)
     }
 
+    /// For mail that is rescued. Nobody knows what use the folder had, so its name must not make that mail expire.
+    pub fn create_lasting_folder(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<()> {
+        let mut named = self.create_folder(pages, name, Uses::NONE)?;
+        let name = canonical_name(name);
+        if expires(Uses::usual_for(&name)) && level::allows(pages, NO_USE_LEVEL)? {
+            named.has_no_use = true;
+            records::put(pages, self.tree()?, &NameList::Folders.key(&name), &named)?;
+        }
+        Ok(())
+    }
+
     pub fn set_uses(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
         let name = canonical_name(name);
         let named = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;

@@ -19,7 +19,7 @@ use crate::schema::keys::HIDDEN;
 use crate::schema::{Charge, Entry, Hidden, records};
 use crate::transfer::{Transfer, expiry, unseen_modseq};
 use crate::{Flags, FolderId, HiddenId, HiddenMessage, MAX_STEP_MESSAGES, PIECE_BYTES};
-use crate::{ModSeq, Packed, Phase, Refusal, Uid, Uses};
+use crate::{ModSeq, Packed, Phase, Refusal, Uid};
 
 impl HiddenId {
     pub(crate) fn key(self) -> Key {
@@ -190,7 +190,7 @@ impl Mailbox<'_> {
             return Ok(());
         };
         if self.named(pages, &folder)?.is_none() {
-            self.create_folder(pages, &folder, Uses::NONE)?;
+            self.create_lasting_folder(pages, &folder)?;
             self.set_subscribed(pages, &folder, true)?;
         }
         let (tree, folder) = (self.tree()?, self.folder_named(pages, &folder)?);
