@@ -19,12 +19,11 @@ If another cluster has the step, the restore waits for the next. A step is reser
 
 **What broke.** A restore that could not write took the step of its clock, and one that could then reserved the same step.
 
-**Fix.** A step is reserved 8 steps ahead of the clock. A restore that cannot write takes the step of its clock only if it does not find that reserved. So the reservation is there about a minute before it is looked for.
-That holds unless the writer's clock is about a minute behind the other's.
+**Attempt, undone.** A step was reserved 8 steps ahead of the clock, and a restore that could not write took the step of its clock only if it did not find that reserved.
+That ended the clash. But the tester of the fix showed that for a minute after any restore, another from a read-only copy of the archive, or a forcing of the source, showed a lower UIDVALIDITY.
+That window is eight times as long as the old one, so the change was taken back. Waiting for the clock to catch up would add a minute to every restore.
 
-**Cost.** One more read for each database of a restore that cannot write. A restore from a read-only copy of the archive that lacks the reservation can meet or fall below its values for 72 seconds, and no longer for 8.
-
-**Test.** `a_restore_that_cannot_write_shares_no_step_with_one_that_can`.
+**Test.** `a_restore_that_cannot_write_shares_no_step_with_one_that_can` is expected to fail.
 
 ## What cannot be fixed
 
@@ -36,5 +35,4 @@ Two restores of which neither can write, or which read two copies of an archive,
 | Even steps for writers, and odd ones for the others | Two that cannot write still clash, and every restore would wait twice as long at its end |
 | A lock on the machine | Restores that serve clients run on different machines |
 
-These three were reasoned, and only the fix above was built. The restore goes on, and says so if its write failed. Earlier releases reserve nothing.
-`two_restores_that_cannot_write_share_no_step` shows it, and is expected to fail.
+These three were reasoned, and only the attempt above was built. The restore goes on, and says so if its write failed. Earlier releases reserve nothing.

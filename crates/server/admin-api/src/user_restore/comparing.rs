@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, FolderId, InternalDate, Query, Refusal, Uid, UidSet};
+use candor_mail::{Answer, FolderId, InternalDate, Query, Refusal, Uid};
 
-use super::reader::{Inventory, Message, Places, Reader, keeps_moving, unexpected};
+use super::reader::{Inventory, Message, Places, Reader, keeps_moving};
+use super::shared_places::shared_places;
 use super::{hidden, outbox};
 use crate::ApiError;
 
@@ -25,7 +26,12 @@ pub(super) async fn inventories(
     if is_other_account {
         return unrelated_inventories(then, now).await;
     }
-    let (mut shared, reused) = shared_places(then, now).await?;
+    let checks_save_dates = then.timeline().await? != now.timeline().await?
+        && matches!(
+            now.ask(Query::Level).await?,
+            Answer::Level(SAVE_DATES_LEVEL..)
+        );
+    let (mut shared, reused) = shared_places(then, now, checks_save_dates).await?;
     let mut old = then.inventory(shared.clone()).await?;
     let mut doubted = BTreeSet::from_iter(old.messages.values().map(outline));
     // A list that cannot be read is reported when its turn comes, after the folders' mail is back.
@@ -62,74 +68,6 @@ async fn unrelated_inventories(
     }
     present.reused.clone_from(&old.reused);
     Ok((old, present))
-}
-
-/// Also those that are [`Inventory::reused`].
-async fn shared_places(
-    then: &mut Reader<'_>,
-    now: &mut Reader<'_>,
-) -> Result<(Places, Places), ApiError> {
-    let checks_save_dates = then.timeline().await? != now.timeline().await?
-        && matches!(
-            now.ask(Query::Level).await?,
-            Answer::Level(SAVE_DATES_LEVEL..)
-        );
-    let present = BTreeSet::from_iter(now.folders().await?.1.iter().map(|it| it.id.0));
-    let (mut shared, mut reused) = (Places::new(), Places::new());
-    for folder in then.folders().await?.1 {
-        let mut unread = UidSet::new();
-        unread.insert_range(1..folder.uid_next.0);
-        while present.contains(&folder.id.0) && !unread.is_empty() {
-            let old = then.list_some(folder.id, &mut unread).await?;
-            let old = BTreeMap::from_iter(old.iter().map(|it| (it.uid.0, outline(it))));
-            let mut asked = UidSet::from_iter(old.keys().copied());
-            let mut alike = UidSet::new();
-            while !asked.is_empty() {
-                let found = now.list_some(folder.id, &mut asked).await?;
-                let same = found
-                    .iter()
-                    .filter(|it| old.get(&it.uid.0) == Some(&outline(it)));
-                alike.extend(same.map(|it| it.uid.0));
-            }
-            if checks_save_dates {
-                let old = save_dates(then, folder.id, alike.clone()).await?;
-                for (uid, _) in old.difference(&save_dates(now, folder.id, alike.clone()).await?) {
-                    alike.remove(uid.0);
-                    reused.entry(folder.id.0).or_default().insert(uid.0);
-                }
-            }
-            *shared.entry(folder.id.0).or_default() |= alike;
-        }
-    }
-    Ok((shared, reused))
-}
-
-/// When each message came into its folder.
-async fn save_dates(
-    reader: &mut Reader<'_>,
-    folder: FolderId,
-    mut uids: UidSet,
-) -> Result<BTreeSet<(Uid, u64)>, ApiError> {
-    let mut all = BTreeSet::new();
-    while !uids.is_empty() {
-        let (dates, next) = match reader
-            .ask(Query::SaveDates {
-                folder,
-                uids: uids.clone(),
-            })
-            .await
-        {
-            Ok(Answer::SaveDates { dates, next }) => (dates, next),
-            // A migration had closed the folder.
-            Err(ApiError::Refused(Refusal::Unavailable)) if reader.is_frozen() => {
-                break;
-            }
-            other => return Err(other.err().unwrap_or_else(unexpected)),
-        };
-        all.extend(dates);
-        uids.remove_range(..next.map_or(u32::MAX, |it| it.0));
-    }
-    Ok(all)
 }
 
 pub(super) fn outline(message: &Message) -> (InternalDate, u64) {

@@ -11,6 +11,7 @@ pub(crate) mod reader;
 mod refused;
 mod revival;
 pub mod set_aside;
+mod shared_places;
 mod source;
 #[cfg(test)]
 mod tests;

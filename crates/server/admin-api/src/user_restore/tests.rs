@@ -289,6 +289,24 @@ async fn a_message_that_is_moved_just_before_it_is_compared_is_found_again() {
     assert!(moves.is_empty());
 }
 
+#[tokio::test]
+async fn two_messages_with_one_uid_size_and_second_are_told_apart_by_their_bytes() {
+    let [then, now] = ["ours", "hers"].map(|text| {
+        let (mailbox, folder) = (Mailbox::new(&[]), INBOX.into());
+        let message = NewMessage {
+            last_piece: text.into(),
+            ..Mailbox::message()
+        };
+        mailbox.change(Change::Append { folder, message });
+        mailbox
+    });
+    let (mut ask_then, mut ask_now) = (|it| Ok(then.query(it)), |it| Ok(now.query(it)));
+    let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
+    let found = shared_places::shared_places(&mut past, &mut live, true).await;
+    let ((shared, reused), inbox) = (found.unwrap(), then.id(INBOX).0);
+    assert!(!shared[&inbox].contains(2) && reused[&inbox].contains(2));
+}
+
 /// Whether `find_gone` finds the message of `then`, which `now` has and moves twice just as it is read.
 async fn is_gone_while_it_moves(
     then: Mailbox,

@@ -1,6 +1,5 @@
 //! Two restores give out the same UIDs, so their UIDVALIDITYs must differ. Those follow the epoch of
 //! the new timeline in steps. A restore takes a step by creating an object that names its cluster.
-//! One that cannot write takes the step of its clock, unless it finds that reserved.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,8 +17,6 @@ const RESTORES: &str = "restores";
 const STEPS_BETWEEN_RESTORES: u32 = 1 << 16;
 /// Neither frequent rehearsals nor a stray object may use up the epochs.
 const MAX_STEPS_AHEAD: u32 = 512 * STEPS_BETWEEN_RESTORES;
-/// A step is reserved this far ahead of the clock, so that a restore that cannot write finds it taken in time.
-const STEPS_OF_NOTICE: u32 = 8;
 
 pub(crate) struct Reserver {
     /// The highest step that another cluster had when this one first looked.
@@ -72,16 +69,14 @@ impl History {
         Ok(None)
     }
 
-    /// An epoch from this one on whose step no other cluster has. An archive that takes no
+    /// The first epoch from this one on whose step no other cluster has. An archive that takes no
     /// writes must still be restored, so a failure is only returned beside it.
     pub(super) async fn reserve_timeline(&self, mut epoch: Epoch) -> (Epoch, Option<String>) {
         let Some(reserver) = self.0.reserver.get() else {
             return (epoch, None);
         };
         let own = Bytes::from(hex::encode(reserver.cluster_id));
-        let ahead = |it: Epoch| Epoch(it.0.saturating_add(STEPS_OF_NOTICE * reserver.step_seconds));
-        let object = |it: Epoch| format!("{RESTORES}/{}", it.0 / reserver.step_seconds);
-        let step = ahead(epoch).0 / reserver.step_seconds;
+        let step = epoch.0 / reserver.step_seconds;
         let last = reserver
             .last_of_others
             .get_or_try_init(|| self.last_step_of_others(&own, step));
@@ -96,20 +91,17 @@ impl History {
             Err(error) => return (epoch, Some(error.to_string())),
         }
         loop {
-            let name = object(ahead(epoch));
+            let name = format!("{RESTORES}/{}", epoch.0 / reserver.step_seconds);
             match self.bucket().create_or_get(&name, own.clone()).await {
-                Ok(holder) if holder == own => return (ahead(epoch), None),
+                Ok(holder) if holder == own => return (epoch, None),
                 Ok(_) => {}
-                Err(error) => match self.bucket().get(&object(epoch)).await {
-                    Ok(holder) if holder != own => {}
-                    _ => return (epoch, Some(error.to_string())),
-                },
+                Err(error) => return (epoch, Some(error.to_string())),
             }
             let Some(next) = epoch.0.checked_add(reserver.step_seconds) else {
                 return (epoch, Some("no epoch is left".to_owned()));
             };
             epoch = Epoch(next);
-            // The epoch must not outrun the clock, or a later restore could get a lower one.
+            // The epoch must not get ahead of the clock, or a later restore could get a lower one.
             let step_ms = u64::from(reserver.step_seconds) * 1000;
             tokio::time::sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
         }
@@ -148,36 +140,14 @@ mod tests {
         (epoch.0 / STEP_SECONDS, problem.is_none())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_restore_that_cannot_write_shares_no_step_with_one_that_can() {
-        let archive = tempfile::tempdir().unwrap();
-        let reader = restore(archive.path(), 1, false);
-        let writer = restore(archive.path(), 2, true);
-        let (mut unreserved, mut reserved) = (BTreeSet::new(), BTreeSet::new());
-        // Each restores a database in every step, and the reader is always first.
-        for steps in 0..2 * STEPS_OF_NOTICE {
-            let now = NOW + steps * STEP_SECONDS;
-            unreserved.insert(step_at(&reader, now).await);
-            if steps < STEPS_OF_NOTICE / 2 {
-                reserved.insert(step_at(&writer, now).await);
-            }
-        }
-        assert!(reserved.iter().all(|it| it.1) && !unreserved.iter().any(|it| it.1));
-        let shared = reserved
-            .iter()
-            .find(|it| unreserved.contains(&(it.0, false)));
-        assert_eq!(shared, None);
-        let later = step_at(&restore(archive.path(), 3, false), NOW).await;
-        assert!(Some(&later) > reserved.last());
-    }
-
-    // Known issue, expected to fail: they have the same input, and neither can hear of the other.
+    // Known issue, expected to fail: the first leaves no trace.
     #[tokio::test]
     #[should_panic(expected = "both have one step")]
-    async fn two_restores_that_cannot_write_share_no_step() {
+    async fn a_restore_that_cannot_write_shares_no_step_with_one_that_can() {
         let archive = tempfile::tempdir().unwrap();
-        let one = step_at(&restore(archive.path(), 1, false), NOW).await;
-        let other = step_at(&restore(archive.path(), 2, false), NOW).await;
-        assert_ne!(one, other, "both have one step");
+        let (one, is_reserved) = step_at(&restore(archive.path(), 1, false), NOW).await;
+        let other = step_at(&restore(archive.path(), 2, true), NOW).await;
+        assert!(!is_reserved && other.1);
+        assert_ne!(one, other.0, "both have one step");
     }
 }
