@@ -389,9 +389,10 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md). Checked by another, by reading: the same faults and limit. **Narrower:** those file systems are in memory, so the 3 s have no real sync in them. `test_failover` times those |
 | `test_ack_before_sync` ignores the twin's syncs, and hangs only those of the database's other files | [It sometimes hung a new twin's own sync](bugs/a-sabotage-was-hidden-by-a-new-twin.md). Checked by another, by reading: as strict. The log's sync still hangs, and the release build would now also fail if it took the twin's sync for enough |
 | The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md). Checked by another, by reading: **less strict,** only while that pass advances, and for one pass at most. Other activity in that time goes unnoticed, but none that outlasts it |
-| Tests on lying mounts restart a node and clear its name, if a switchover to it is refused because its disk keeps lying, and that disk did lie | [A slow run made three episodes of one fault](bugs/a-slow-run-named-the-tests-liar.md). No assertion changed. **Nobody else has checked this** |
-| Three tests of spare log have file systems of their own | [They failed with under a twentieth of the shared disk free](bugs/tests-shared-a-busy-disk.md). No assertion changed. **Nobody else has checked this** |
-| Tests of lost leaves, of the lost summary and of the lost list of accounts wait for the log to rest before they spoil the page | [Tidying could meet the damage first](bugs/a-test-did-not-lose-its-page.md). No assertion changed. **Nobody else has checked this** |
+| Tests on lying mounts restart a node and clear its name, if a switchover to it is refused because its disk keeps lying, and that disk did lie | [A slow run made three episodes of one fault](bugs/a-slow-run-named-the-tests-liar.md). No assertion changed. Checked by another, by reading: **less strict,** since any one lie now excuses the name, and the restart empties that node's memory |
+| Three tests of spare log have file systems of their own | [They failed with under a twentieth of the shared disk free](bugs/tests-shared-a-busy-disk.md). No assertion changed. Checked by another, by reading: as strict |
+| Tests of lost leaves, of the lost summary and of the lost list of accounts wait for the log to rest before they spoil the page | [Tidying could meet the damage first](bugs/a-test-did-not-lose-its-page.md). No assertion changed. Checked by another, by reading: as strict |
 | The scenarios' `make_active` gives one order again. Only the scenario of a failover in a storm may give a second, and only if a copy has taken over from the suspect | Stricter. That takeover was the only reason for the repeats, and both orders share the old limit of 1 s |
-| Tests of overwritten logs with read errors wait until the third copy's twin has the mail too | It could be killed between its log's write and its twin's. That was found by reading, and never seen. No assertion changed. **Nobody else has checked this** |
+| Tests of overwritten logs with read errors wait until the third copy's twin has the mail too | It could be killed between its log's write and its twin's. That was found by reading, and never seen. No assertion changed. Checked by another, by reading: as strict |
 | `each_folder_above_an_export_is_synced_*` no longer forbids a sync of the folders above the new ones | The product now syncs those, since an earlier try may have made them. Checked by another, by reading: the same three syncs are demanded, now after a failed try |
+| `a_twin_that_is_new_or_stale_gets_all_of_the_log` tells the disk at each sample that the log is current, as a node does | A twin is now held until then. Checked by another, by reading: as strict on the result, though a twin that is missing in an early sample is now waited for |

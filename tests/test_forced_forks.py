@@ -86,7 +86,8 @@ class ForcedForks(LockoutCase):
 
         def work() -> None:
             do("DELETE Private", "SELECT INBOX", r"STORE 1:2 +FLAGS (\Deleted)", "EXPUNGE")
-            self.deliver([ANN])
+            # With their size, it could pass for one of them that was moved.
+            self.deliver([ANN], size=9000)
 
         self.deliver([ANN], 2)
         do("CREATE Private")

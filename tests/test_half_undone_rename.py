@@ -60,6 +60,17 @@ class Forced(AccountSteps, ClusterCase):
         names = self.order("user list").split()
         self.assertCountEqual(names, set(users) - {first_address})
 
+    def test_an_account_whose_name_has_gone_back_to_a_deleted_one_is_named(self) -> None:
+        self.start(databases=2, users=8).wait_healthy()
+        name, first_address = (
+            next(it for it in map(address, range(8)) if self.cluster.database_of(it) == database) for database in (0, 1)
+        )
+        self.undo(0, lambda: (self.order("user delete", name), self.order("user rename", first_address, name)))
+        self.assertIn(f"{first_address} (once {name})", self.refusal("database confirm-accounts", 0))
+        self.order("user delete", name)
+        self.order("database confirm-accounts", 0)
+        self.assertEqual(self.login_result(name), "OK")
+
     def assert_taken(self, name: str) -> None:
         self.assertIn("exists", self.refusal("user add", name, "--password", "another"))
         names = self.order("user list").split()

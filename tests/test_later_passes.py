@@ -116,3 +116,15 @@ class Scripts(Moving):
         self.assertEqual(others_after_pass(None, "--final"), ['"drop (not from the source 2)"', retired])
         self.node.lmtp().deliver(USER, mail.message(1))
         self.assertEqual(len(self.node.imap(USER).bodies()), 2)
+
+    def test_one_that_was_mended_here_keeps_its_name_while_the_sources_is_left_out(self):
+        source, home = self.dovecot(), self.folder / "home"
+        source.imap(USER).ok("APPEND INBOX", mail.message(0))
+        (home / "sieve").mkdir(parents=True)
+        (home / "sieve/own.sieve").write_text('require "unheard-of";')
+        for _ in range(2):
+            self.assertNotEqual(self.migrate(source, "--scripts-from", f"home:{home}")[0], 0)
+            session = ManageSieve(self.node, USER)
+            if '"own"' not in (listed := session.ok("LISTSCRIPTS")):
+                session.ok('PUTSCRIPT "own"', "keep;")
+        self.assertEqual(listed.splitlines()[:-1], ['"own"'])

@@ -86,6 +86,23 @@ class TwinErrors(ClusterCase):
         self.assert_mail_is_kept()
         self.assert_copies_identical()
 
+    def test_errors_in_a_page_file_cast_no_doubt_on_a_twin_that_is_behind(self) -> None:
+        node = self.nodes[0]
+        self.cluster.checkpoint()
+        older = (node.data / "db0/twin").read_bytes()
+        self.deliver()
+
+        def harm(it: Node) -> None:
+            if it is node:
+                (node.data / "db0/twin").write_bytes(older)
+                self.disks[node].lie("read_error", "db0/pages")
+
+        self.restart_after(harm)
+        wait_until(lambda: self.nodes[1].status()["databases"][0]["state"] == "online", self.cluster.summary, pause=0.2)
+        self.disks[node].await_count("read_error")
+        self.disks[node].heal()
+        self.assert_mail_is_kept()
+
     def test_twins_that_failed_or_were_deleted_return_to_an_idle_database(self) -> None:
         failing, *others = self.nodes
         self.disks[failing].lie("write_error", "db0/twin", limit=1)

@@ -14,3 +14,11 @@ From each opening on, a twin is *held*: it is not updated, shortened or deleted 
 **Cost.** A twin with lasting read errors keeps its copy closed for 20 to 30 s at a start. It is then replaced. Work on a stale twin begins one sample later, about 0.25 s.
 
 **Tests.** `test_twin_errors`, and `a_twin_is_left_alone_until_the_log_is_known_to_be_current`.
+
+## What the tester of this fix found
+
+| find | outcome |
+|---|---|
+| Read errors in the page file stopped a database after a crash, if the twin was one write behind | Fixed: only errors in the two logs count. `test_errors_in_a_page_file_cast_no_doubt_on_a_twin_that_is_behind` |
+| One unreadable twin stops a database after a crash of all its nodes, and the status advised giving up the whole copy | The advice now names the twin. The wait stays, since the loss that it prevents is worse |
+| If every log is harmed, and every disk then drops the mending write or garbles two reads, the twins are overwritten while the database waits for that mail | Open, with no attempt. A log counts as current whenever it was read without errors. It should also have to reach the known commits |

@@ -13,3 +13,5 @@ With other changes `--replace` keeps the value, since the MODSEQs go on rising.
 **Cost.** Apps fetch such a folder again. A rehearsal that was not cut over keeps its values whatever flags were set in it, so an app that was used in it should be set up afresh.
 
 **Test.** `test_later_passes.Folders`.
+
+**What the tester of this fix found.** Each pass moves the folder's recorded MODSEQ up, so a pass with `--replace` hides earlier changes from the rule, and MODSEQs can still fall. They also fall if a Maildir's account is deleted and migrated over IMAP. And renaming over 64 folders after the cut-over now spends every value, so later folders are renumbered without need. None of these has had an attempt.

@@ -6,8 +6,8 @@
 
 **Cause.** A copy that was made for another address counted as the kept one only if it was in INBOX.
 
-**Fix.** An address that finds no room gets 250 if the account has just got a copy without `\Deleted`, in any folder.
+**Attempt, undone.** An address that found no room got 250 if the account had just got a copy without `\Deleted`, in any folder. The tester of that fix showed that the only copy could then be in Trash, with the sender told nothing. A bounce beside a saved copy is the lesser harm.
 
-**Still open.** An address whose redirect must wait for the relay still gets 552, since the outbox has not taken that redirect.
+**Still open.** A right fix must weigh all the account's copies before it saves the first.
 
-**Test.** `test_neither_bounces_if_there_is_room_for_one_copy`.
+**Tests.** `test_neither_bounces_if_there_is_room_for_one_copy` is expected to fail. `test_the_name_gets_no_250_for_a_copy_that_only_the_alias_wanted` fails with the attempt.

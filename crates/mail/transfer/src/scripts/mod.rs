@@ -5,12 +5,12 @@
 //! | is missing here | is stored | is stored, and made active only if none is |
 //! | differs from the one here | replaces it | is left out |
 //! | does not compile here | is left out, and if it is the active one, none is active | is left out |
-//! | is gone, or left out, while one here has its name | that one is renamed, so that nothing includes it | nothing changes |
+//! | is gone, while one here has its name | that one is renamed, so that nothing includes it | nothing changes |
 
 mod files;
 mod server;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use candor_mail::{Answer, Change, INBOX, MAX_SCRIPT_NAME_BYTES, Query, ScriptEdit, ScriptRefusal};
@@ -30,11 +30,14 @@ pub struct SourceScripts {
     pub sources: BTreeMap<String, Bytes>,
     pub active: Option<String>,
     pub left_out: Vec<Omission>,
+    /// The source has scripts of these names too. What has such a name here may be a mended one.
+    names_left_out: BTreeSet<String>,
 }
 
 impl SourceScripts {
     pub fn leave_out(&mut self, name: &str, why: impl std::fmt::Display) {
         self.sources.remove(name);
+        self.names_left_out.insert(name.into());
         let role = if self.active.as_deref() == Some(name) {
             "active"
         } else {
@@ -122,10 +125,12 @@ impl<S: MailService> Account<S> {
         }
     }
 
-    /// Renames those of `names` that the pass has not brought. An `include` would still run them.
-    async fn retire_scripts(&self, mut names: Vec<String>, brought: &SourceScripts) -> Result<()> {
+    /// Renames those of `names` that the source lacks. An `include` would still run them.
+    async fn retire_scripts(&self, mut names: Vec<String>, source: &SourceScripts) -> Result<()> {
         for from in names.clone() {
-            if brought.sources.contains_key(&from) || from.contains(RETIRED_MARK) {
+            let is_at_source =
+                source.sources.contains_key(&from) || source.names_left_out.contains(&from);
+            if is_at_source || from.contains(RETIRED_MARK) {
                 continue;
             }
             let to = retired_names(&from).find(|it| !names.contains(it));

@@ -48,7 +48,8 @@ pub enum WaitReason {
     #[error(
         "the newest mail may be in a log that gives read errors; check that disk. \
          Nothing was discarded, and it is read again every few seconds. If the errors stay: stop \
-         that node, move this database's folder out of its data folder, and start it"
+         that node, move this database's folder out of its data folder (or only its file `twin`, \
+         if the node's log blames that), and start it"
     )]
     UnreadableLog,
     #[error(

@@ -107,7 +107,9 @@ impl Admin {
         for (name, first_address) in lost.or(Err(NameError::NamesInDoubt(database)))? {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
-                && self.host().database_of(&first_address) == database
+                && [&first_address, &name]
+                    .map(|it| self.host().database_of(it))
+                    .contains(&database)
             {
                 // The name's own database may be in doubt too.
                 self.put_name_back(&name).await?;

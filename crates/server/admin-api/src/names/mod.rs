@@ -43,7 +43,7 @@ pub enum NameError {
     )]
     NamesInDoubt(candor_disk::DatabaseId),
     #[error(
-        "a forcing or restore undid a rename, and the name from before is no longer the account's. \
+        "a forcing or restore undid part of a rename, and a name no longer leads to its account. \
          So nobody can log in to {}. Give each a name with `candor user rename`, by the address \
          that is shown first, and confirm again",
         .0.iter().map(|(address, name)| format!("{address} (once {name})")).collect::<Vec<_>>().join(", ")

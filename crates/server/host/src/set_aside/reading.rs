@@ -165,7 +165,9 @@ pub(super) struct LogReading {
     /// `None` if they do not open.
     pub store: Option<Store>,
     /// Whether any read failed, even one that succeeded when it was repeated.
-    pub had_errors: bool,
+    had_errors: bool,
+    /// The same, for the log alone.
+    pub had_errors_in_log: bool,
 }
 
 impl LogReading {
@@ -178,6 +180,7 @@ impl LogReading {
         Self {
             store: opened.ok(),
             had_errors: disk.has_failed.into_inner(),
+            had_errors_in_log: disk.has_log_failed.into_inner(),
         }
     }
 
@@ -193,6 +196,7 @@ struct Entry<'a> {
     log_name: &'a str,
     /// Whether any read of them has failed.
     has_failed: AtomicBool,
+    has_log_failed: AtomicBool,
 }
 
 impl<'a> Entry<'a> {
@@ -201,6 +205,7 @@ impl<'a> Entry<'a> {
             folder,
             log_name: FileKind::Log.name(),
             has_failed: AtomicBool::new(false),
+            has_log_failed: AtomicBool::new(false),
         }
     }
 
@@ -220,6 +225,7 @@ impl<'a> Entry<'a> {
                 return Ok(T::default());
             }
             self.has_failed.store(true, Ordering::Relaxed);
+            (self.has_log_failed).fetch_or(file.kind == FileKind::Log, Ordering::Relaxed);
             Err(DiskError::new(file, Operation::Read, error))
         })
     }

@@ -48,7 +48,7 @@ impl SetAside {
         let reach = |store: &Store| (store.end().last.epoch, store.end().position);
         let [twin_reach, log_reach] = readings.each_ref().map(|it| it.store.as_ref().map(reach));
         let is_in_doubt =
-            |it: &LogReading| it.is_partial() || (it.had_errors && twin_reach != log_reach);
+            |it: &LogReading| it.is_partial() || (it.had_errors_in_log && twin_reach != log_reach);
         if readings.iter().any(is_in_doubt) {
             let path = twin.display();
             tracing::warn!("read errors hide whether {path} has more than the log, so it is kept");

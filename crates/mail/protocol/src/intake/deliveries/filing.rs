@@ -31,16 +31,6 @@ struct Twins<'a> {
 }
 
 impl Twins<'_> {
-    /// A message does not bounce for want of room if its account has just got a copy that stays.
-    fn unless_kept(&self, refusal: Refusal) -> Result<Vec<Place>, Refusal> {
-        let lasting = (self.copies.iter()).filter(|((_, is_deleted), _)| !is_deleted);
-        let made = lasting.filter_map(|(_, it)| it.as_ref().ok());
-        match (refusal, made.min_by_key(|it| &it.folder)) {
-            (Refusal::OverQuota, Some(place)) => Ok(vec![place.clone()]),
-            (refusal, _) => Err(refusal),
-        }
-    }
-
     /// Gives the copies that are about to be made the flags that the later twins want for them.
     fn add_later_wishes(&self, filings: &mut [Filing]) {
         let places = HashMap::<_, _>::from_iter(filings.iter().map(key_of).zip(0..));
@@ -114,10 +104,7 @@ impl Delivery {
         let (filings, redirects, remarks) = match verdict {
             Verdict::Defer(refusal) => return Err(refusal.clone()),
             Verdict::Reject(_) => return Ok(Vec::new()),
-            Verdict::Keep => {
-                let result = self.file(service, &own_folder, &[], twins, message).await;
-                return result.or_else(|it| twins.unless_kept(it));
-            }
+            Verdict::Keep => return self.file(service, &own_folder, &[], twins, message).await,
             Verdict::File(filings, redirects, remarks) => (filings, redirects, remarks),
         };
         let mut result = self.file(service, filings, redirects, twins, message).await;
@@ -143,9 +130,6 @@ impl Delivery {
             if result.as_ref().is_err_and(|it| !it.is_temporary()) && may_have_keywords {
                 twins.later = &[];
                 result = (self.file(service, &own_folder, redirects, twins, message)).await;
-            }
-            if redirects.is_empty() {
-                result = result.or_else(|it| twins.unless_kept(it));
             }
         }
         // The message comes again, or bounces. A twin that shares a copy with it must fare alike.
