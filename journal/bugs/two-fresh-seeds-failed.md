@@ -1,0 +1,13 @@
+# Two fresh seeds of the simulator failed
+
+**Found by** a run of fresh seeds.
+
+**What broke.** `moving` with seed 2027011008576 finds an allocated page without an owner. `forced` with seed 2027011010914 never goes quiet, though all three copies are caught up and alike.
+
+**Cause.** In the first, the root of the quarantine's list is lost on every disk, and the record that breaks the rule writes only that page. By reading, the active cuts it out while it loads the list. That leaves the list's other pages allocated, as making a page anew always does, but this path does not report it. So the log does not say so, and the simulator does not allow the leak. The second is unexplained.
+
+**Fix.** None yet. Loading should report the page as made anew.
+
+**Cost.** The first leaks the list's few pages, and no mail.
+
+**Tests.** Those seeds, given to the simulator's examples with `--seed`.
