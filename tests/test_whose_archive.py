@@ -108,6 +108,12 @@ class Whose(ArchiveCase):
         self.assertIn("which this cluster does not have", self.cluster.command("archive flush").stderr)
 
     def test_resume_finds_a_clones_log_after_the_ring_has_wrapped(self) -> None:
+        self.wrap_beside_a_clones_log_and_resume(changes_uploader=False)
+
+    def test_so_it_does_if_only_another_copy_than_the_uploader_has_kept_that_log(self) -> None:
+        self.wrap_beside_a_clones_log_and_resume(changes_uploader=True)
+
+    def wrap_beside_a_clones_log_and_resume(self, changes_uploader: bool) -> None:
         clone = self.swap_for_a_clone(users=2)
         self.flush(clone)
         clone.stop()
@@ -117,6 +123,8 @@ class Whose(ArchiveCase):
         self.wrap_log(address(1))
         self.cluster.stop()
         self.cluster.start()
+        if changes_uploader:
+            self.cluster.switch_over(0, self.cluster.node(2))
         self.assertIn("archive resume", self.cluster.command("archive flush", seconds=120).stderr)
         self.assertNotIn(": 0 objects", self.run_on(self.cluster, "archive resume"))
         self.flush()

@@ -50,12 +50,15 @@ impl<C: LiveCopy> Archiver<C> {
             return Ok(own_if(next.follows(&point)));
         }
         let start = starts.into_iter().filter(|&it| it < point.position).max();
-        Ok(match start {
-            Some(it) if self.is_inside_a_record(timeline, it, point.position).await => {
-                Origin::Foreign
-            }
-            _ => Origin::Unknown,
-        })
+        Ok(
+            match self
+                .is_inside_a_record(timeline, start, point.position)
+                .await
+            {
+                true => Origin::Foreign,
+                false => Origin::Unknown,
+            },
+        )
     }
 
     /// Fails if archived log that ends there is foreign, or goes beyond this copy's.

@@ -61,7 +61,10 @@ impl<C: LiveCopy> Archiver<C> {
                         sleep(LOOK_EVERY).await;
                         continue;
                     }
-                    if self.is_inside_a_record(timeline, log_start, from).await {
+                    if self
+                        .is_inside_a_record(timeline, Some(log_start), from)
+                        .await
+                    {
                         return Err(ArchiveError::Diverged(self.database));
                     }
                     tracing::warn!(
@@ -126,14 +129,22 @@ impl<C: LiveCopy> Archiver<C> {
         })
     }
 
-    /// Where a clone's log ends looks just like a hole, until the ring is walked from its start.
+    /// Where a clone's log ends looks just like a hole, until the log is walked from an earlier record.
+    /// If this copy's log begins later, another copy may still have it from the recorded end on.
     pub(super) async fn is_inside_a_record(
         &self,
         of: &Timeline,
-        mut next: Position,
+        own_start: Option<Position>,
         at: Position,
     ) -> bool {
-        let start = next;
+        let start = match own_start.filter(|&it| it <= at) {
+            Some(start) => start,
+            None => match self.copy.recorded_end().await {
+                Some((epoch, end)) if epoch == of.epoch => end.position,
+                _ => return false,
+            },
+        };
+        let mut next = start;
         while next < at {
             let records = self.copy.read_log(of.epoch, next, SEGMENT_BYTES).await;
             let Some(last) = records.iter().rfind(|record| record.position() < at) else {
