@@ -45,3 +45,5 @@ With 22 at once, eight of them floods, the disk was still saturated: the first t
 The recorded rates understate a flood, since they were measured while it shared the disk. So 32 cores now run 12 tests at most, and three floods. No test changed.
 Even then that repair missed its limit again, as two like it in `test_long_faults` had: each mends over 10,000 pages on two copies, and repair yields to whatever else the disk does.
 So those three run alone.
+
+**Later** a failover in `test_disks` took 3.3 s beside other timed tests, while etcd logged requests of up to 0.4 s. So four timed tests run at once on 32 cores, and no longer ten.

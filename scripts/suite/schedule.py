@@ -24,7 +24,7 @@ BOOKED_MB_PER_SECOND_WHEN_TIMED = 600
 SPARE_SHARE = 0.3
 SPARE_SHARE_WHEN_TIMED = 0.45
 # A class has one job at a time for this many cores, at most.
-CORES_PER_JOB = {Kind.SEARCH: 3, Kind.DISK: 10, Kind.CPU: 6, Kind.TIMED: 3}
+CORES_PER_JOB = {Kind.SEARCH: 3, Kind.DISK: 10, Kind.CPU: 6, Kind.TIMED: 8}
 
 
 @dataclass(frozen=True)
