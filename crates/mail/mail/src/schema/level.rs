@@ -10,7 +10,7 @@ use super::records;
 use crate::job::{Result, Stop};
 
 /// The highest level that this build reads and writes.
-pub const LEVEL: u64 = 5;
+pub const LEVEL: u64 = 6;
 /// The lowest that it writes. It reads every level.
 pub const LOWEST_WRITTEN_LEVEL: u64 = 2;
 /// The tree of receipts, which every change reads anyway.
