@@ -13,13 +13,13 @@ from collections import Counter
 from pathlib import Path
 from unittest import mock
 
-from harness.system import is_running
+from harness.system import is_running, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "scripts"))
-from suite import classes, cli, times  # noqa: E402
+from suite import classes, cli, memory_disk, times  # noqa: E402
 from suite.jobs import ROOT, Job, Kind, Usage  # noqa: E402
 from suite.plan import Plan  # noqa: E402
-from suite.schedule import Limits, Schedule  # noqa: E402
+from suite.schedule import Limits, Schedule, Spare  # noqa: E402
 
 MODULE_WITH_A_FAILOVER = """
 class Case(FaultCase):
@@ -37,28 +37,34 @@ class Case(unittest.TestCase):
     def test_it(self):
         self.assertEqual([], list(range(99)))
 """
+MEMORY_MB = 100_000
 
 
-def job(name, kind, seconds=10, cores=0.5, mb_per_second=0, **options):
-    return Job(name, kind, [], expected=Usage(seconds, seconds * cores, seconds * mb_per_second), **options)
+def job(name, kind, seconds=10, cores=0.5, mb_per_second=0, memory_mb=0, **options):
+    expected = Usage(seconds, seconds * cores, seconds * mb_per_second, memory_mb)
+    return Job(name, kind, [], expected=expected, **options)
 
 
-def start_all(schedule, spare_share=1.0):
-    return [started.name for started in iter(lambda: schedule.take(spare_share), None)]
+def machine(cores=32, has_memory_disks=False):
+    return Limits.for_machine(cores, MEMORY_MB, has_memory_disks)
+
+
+def start_all(schedule, spare_share=1.0, free_mb=MEMORY_MB):
+    return [started.name for started in iter(lambda: schedule.take(Spare(32 * spare_share, free_mb)), None)]
 
 
 class Scheduling(unittest.TestCase):
     def test_every_job_runs_once_and_only_beside_those_that_it_may(self):
-        for seed in range(40):
+        for seed in range(80):
             dice = random.Random(seed)
             jobs = [job("build", Kind.STEP)]
             for number in range(100):
                 kind, needs = dice.choice(list(Kind)), dice.choice([(), ("build",)])
                 jobs.append(job(str(number), kind, dice.randint(1, 99), dice.choice([0.1, 1, 40]), needs=needs))
-            schedule, started = Schedule(jobs, Limits.for_cores(dice.choice([1, 2, 8, 32]))), []
+            schedule, started = Schedule(jobs, machine(dice.choice([1, 2, 8, 32]), has_memory_disks=seed >= 40)), []
             while len(schedule.passed) < len(jobs):
-                started += start_all(schedule, dice.choice([None, 0.0, 1.0]))
-                kinds = Counter(running.kind for running in schedule.running)
+                started += start_all(schedule, dice.choice([0.0, 1.0]))
+                kinds = Counter(running.kind for running in schedule.running if not running.is_in_memory)
                 if kinds[Kind.TIMED]:
                     self.assertLessEqual(kinds.keys(), {Kind.TIMED, Kind.LIGHT}, seed)
                 if kinds[Kind.ALONE]:
@@ -70,17 +76,34 @@ class Scheduling(unittest.TestCase):
 
     def test_the_longest_start_first_and_beside_the_simulator(self):
         jobs = [job(f"{seconds} s", Kind.UNCLASSED, seconds) for seconds in (5, 90, 30)] + [job("sim", Kind.SEARCH)]
-        self.assertEqual(start_all(Schedule(jobs, Limits.fixed(2))), ["sim", "90 s", "30 s"])
+        self.assertEqual(start_all(Schedule(jobs, machine().with_tests_at_once(2))), ["sim", "90 s", "30 s"])
 
     def test_more_than_a_few_start_only_while_the_machine_has_time(self):
         for cores, spare_share, count in ((0.1, 0.1, 8), (0.1, 0.9, 12), (2, 0.9, 11)):
             jobs = [job(str(number), Kind.LIGHT, cores=cores) for number in range(99)]
-            self.assertEqual(len(start_all(Schedule(jobs, Limits.for_cores(32)), spare_share)), count)
+            self.assertEqual(len(start_all(Schedule(jobs, machine()), spare_share)), count)
 
     def test_fewer_writers_start_beside_a_timed_test(self):
         writers = [job(str(number), Kind.LIGHT, mb_per_second=60) for number in range(99)]
         for first, count in ((Kind.UNCLASSED, 12), (Kind.TIMED, 11)):
-            self.assertEqual(len(start_all(Schedule([job("first", first), *writers], Limits.for_cores(32)))), count)
+            self.assertEqual(len(start_all(Schedule([job("first", first), *writers], machine()))), count)
+
+    def test_timed_tests_keep_the_disk_and_run_beside_floods_that_are_in_memory(self):
+        jobs = [job(kind.value, kind) for kind in (Kind.TIMED, Kind.DISK, Kind.LIGHT)]
+        schedule = Schedule(jobs, machine(has_memory_disks=True))
+        start_all(schedule)
+        places = {running.name: running.is_in_memory for running in schedule.running}
+        self.assertEqual(places, {"timed": False, "disk": True, "light": True})
+
+    def test_tests_start_only_while_memory_is_neither_booked_nor_taken_by_others(self):
+        jobs = [job(str(number), Kind.LIGHT, memory_mb=10_000) for number in range(9)]
+        limits = machine(has_memory_disks=True).with_tests_at_once(9)
+        for free_mb, count in ((MEMORY_MB, 6), (15_000, 1), (0, 1)):
+            self.assertEqual(len(start_all(Schedule(jobs, limits), free_mb=free_mb)), count)
+
+    def test_a_test_that_is_too_large_for_memory_gets_the_disk(self):
+        schedule = Schedule([job("large", Kind.DISK, memory_mb=MEMORY_MB)], machine(has_memory_disks=True))
+        self.assertFalse(schedule.take(Spare(32, MEMORY_MB)).is_in_memory)
 
 
 class Planning(unittest.TestCase):
@@ -132,9 +155,11 @@ class Running(unittest.TestCase):
     def shell(self, name, script, kind=Kind.LIGHT, **options):
         return Job(name, kind, ["bash", "-c", script], self.folder, is_black_box=kind is Kind.LIGHT, **options)
 
-    def run_jobs(self, *jobs, **options):
+    def run_jobs(self, *jobs, in_memory=False, **options):
+        if in_memory and not memory_disk.is_possible():
+            self.skipTest("disks in memory need root")
         with contextlib.redirect_stdout(io.StringIO()) as output:
-            code = cli.run(jobs, Limits.fixed(4), **options)
+            code = cli.run(jobs, machine(has_memory_disks=in_memory).with_tests_at_once(4), **options)
         return code, output.getvalue().splitlines()
 
     def assert_ended(self, count):
@@ -182,6 +207,28 @@ class Running(unittest.TestCase):
         code, lines = self.run_jobs(self.shell("long", f"sleep 99 & echo $! >pids; kill {os.getpid()}; wait"))
         self.assertEqual((code, lines[-1]), (1, "0 passed, 1 failed"))
         self.assert_ended(1)
+
+    def test_a_failed_test_in_memory_had_ext4_to_itself_and_leaves_its_files(self):
+        script = "cd $CANDOR_TEST_DIR; found=$(ls; findmnt -no FSTYPE,SOURCE . | tail -1); echo $found >found; false"
+        _, lines = self.run_jobs(self.shell("failing", script), in_memory=True)
+        folder = Path(lines[-2].removeprefix("FAIL failing: "))
+        self.assertRegex((folder / "found").read_text(), r"^ext4 /dev/loop\d+$")
+        self.assertFalse(folder.is_mount())
+
+    def test_no_loop_device_is_left_after_a_kill_of_the_test_and_its_supervisor(self):
+        def images():
+            found = []
+            for path in Path("/sys/block").glob("loop*/loop/backing_file"):
+                with contextlib.suppress(OSError):
+                    found.append(Path("/sys/block", path.parts[3], "diskseq").read_text())
+            return found
+
+        script = "device=$(findmnt -no SOURCE $CANDOR_TEST_DIR | tail -1); cat /sys/block/${device#/dev/}/diskseq >seq"
+        self.assertEqual(self.run_jobs(self.shell("killed", f"{script}; kill -KILL $PPID $$"), in_memory=True)[0], 1)
+        # The kernel gives each image a sequence number that it never uses again.
+        sequence = (self.folder / "seq").read_text()
+        self.assertRegex(sequence, r"^\d+$")
+        wait_until(lambda: sequence not in images(), "the loop device to be freed")
 
     def test_a_record_has_the_work_of_orphans_and_keeps_other_tests(self):
         record = self.folder / "times.tsv"

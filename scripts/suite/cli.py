@@ -11,11 +11,11 @@ import threading
 from collections.abc import Sequence
 from pathlib import Path
 
-from . import machine, report, times
+from . import machine, memory_disk, report, times
 from .execute import execute
 from .jobs import Job, Kind
 from .plan import Plan
-from .schedule import Limits, Schedule
+from .schedule import LEAST_MB_FOR_MEMORY_DISKS, Limits, Schedule
 
 
 def run(jobs: Sequence[Job], limits: Limits, record_to: Path | None = None) -> int:
@@ -46,17 +46,28 @@ def run(jobs: Sequence[Job], limits: Limits, record_to: Path | None = None) -> i
     return 0 if has_passed else 1
 
 
+def limits_here(wants_memory_disks: bool) -> Limits:
+    memory_mb = machine.memory_mb()
+    has_memory_disks = wants_memory_disks and memory_mb >= LEAST_MB_FOR_MEMORY_DISKS and memory_disk.is_possible()
+    if wants_memory_disks and not has_memory_disks:
+        print("The tests share one disk, so fewer run at once. Disks in memory need root, loop devices and 16 GB.")
+    return Limits.for_machine(machine.cores(), memory_mb, has_memory_disks)
+
+
 def main(black_box_only: bool) -> int:
     parser = argparse.ArgumentParser(prog="tests/run" if black_box_only else "scripts/test")
     parser.add_argument("words", nargs="*", help="run only the tests whose names contain one of these")
     parser.add_argument("-j", "--jobs", type=int, help="tests at a time (default: what the machine has time for)")
     parser.add_argument("--quick", action="store_true", help="leave out the simulator, the model and most faults")
     parser.add_argument("--record", action="store_true", help="note what each test used in tests/times.tsv")
+    parser.add_argument("--on-disk", action="store_true", help="give no test a file system in memory")
     arguments = parser.parse_args()
     with contextlib.suppress(KeyError):
         os.environ["CANDOR"] = os.path.abspath(os.environ["CANDOR"])
 
     plan = Plan(arguments.words, arguments.quick)
     jobs = [plan.listing(is_built=True)] if black_box_only else plan.everything()
-    limits = Limits.fixed(arguments.jobs) if arguments.jobs else Limits.for_cores(machine.cores())
+    limits = limits_here(wants_memory_disks=not arguments.on_disk)
+    if arguments.jobs:
+        limits = limits.with_tests_at_once(arguments.jobs)
     return run(jobs, limits, times.RECORDED if arguments.record else None)

@@ -13,8 +13,8 @@ from pathlib import Path
 
 from . import supervise
 from .jobs import Job, Result, Usage
-from .machine import Gauge
-from .schedule import Schedule
+from .machine import Gauge, meminfo_mb
+from .schedule import WITH_TIME_LIMITS, Schedule, Spare
 
 POLL_SECONDS = 0.05
 OUTPUT, ERRORS = "figures.log", "test.log"
@@ -31,9 +31,11 @@ class Running:
         self.job, self.run_began, self.began = job, run_began, time.monotonic()
         self.folder = root / re.sub("[/:]", "-", job.name)
         self.folder.mkdir()
+        options = [f"--limit={job.limit_seconds}", f"--niceness={job.niceness}"]
+        options += ["--in-memory"] * job.is_in_memory + ["--first-call"] * (job.kind in WITH_TIME_LIMITS)
         with open(self.folder / OUTPUT, "w") as output, open(self.folder / ERRORS, "w") as errors:
             self.supervisor = subprocess.Popen(
-                [sys.executable, "-I", supervise.__file__, str(job.limit_seconds), str(job.niceness), *job.command],
+                [sys.executable, "-I", supervise.__file__, *options, "--", *job.command],
                 cwd=job.cwd,
                 env={**os.environ, **job.env, "CANDOR_TEST_DIR": str(self.folder)},
                 stdin=subprocess.DEVNULL,
@@ -52,7 +54,9 @@ class Running:
         self.supervisor.returncode = os.waitstatus_to_exitcode(status)
         passed = status == 0
         written_mb = used.ru_oublock * BYTES_PER_BLOCK / 1e6
-        usage = Usage(time.monotonic() - self.began, used.ru_utime + used.ru_stime, written_mb)
+        peak = self.folder / supervise.PEAK_MEMORY
+        memory_mb = int(peak.read_text() or 0) / 1e6 if peak.exists() else 0
+        usage = Usage(time.monotonic() - self.began, used.ru_utime + used.ru_stime, written_mb, memory_mb)
         if self.job.is_black_box:
             good, bad = int(passed), 0
         else:
@@ -66,12 +70,13 @@ def execute(schedule: Schedule, root: Path, stopping: threading.Event) -> Iterat
     """Yields each result while its logs are there. Only those of failed jobs stay."""
     began, gauge = time.monotonic(), Gauge()
     running: list[Running] = []
+    spare = Spare(cores=0, memory_mb=meminfo_mb("MemAvailable"))
     try:
         while not stopping.is_set():
-            spare_share = gauge.spare_share()
-            while job := schedule.take(spare_share):
+            spare = gauge.look() or spare
+            while job := schedule.take(spare):
                 running.append(Running(job, root, began))
-                spare_share = None
+                spare = spare.without(job)
             if not running:
                 return
             time.sleep(POLL_SECONDS)

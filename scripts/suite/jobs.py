@@ -27,6 +27,8 @@ class Usage:
     seconds: float
     cpu_seconds: float
     written_mb: float
+    # The most that its processes and its files in memory took at once.
+    memory_mb: float = 0
 
     @property
     def cores(self) -> float:
@@ -49,6 +51,8 @@ class Job:
     expected: Usage = Usage(0, 0, 0)
     limit_seconds: float = float("inf")
     niceness: int = 0
+    # Whether its folder is a file system of its own, in memory. The schedule decides.
+    is_in_memory: bool = False
     # A black-box test is one test, and prints figures. Other jobs count their tests as cargo does.
     is_black_box: bool = False
     # Makes more jobs from this one's standard output, if it passes.

@@ -1,14 +1,31 @@
 """How much of the machine is free."""
 
+import contextlib
 import os
 import time
 from pathlib import Path
 
+from .schedule import Spare
+
 LOOK_SECONDS = 0.3
+# A container's limit, under each version of control groups.
+MEMORY_LIMITS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
 
 
 def cores() -> int:
     return len(os.sched_getaffinity(0))
+
+
+def meminfo_mb(name: str) -> float:
+    return int(Path("/proc/meminfo").read_text().partition(f"{name}:")[2].split()[0]) * 1024 / 1e6
+
+
+def memory_mb() -> float:
+    limits = [meminfo_mb("MemTotal")]
+    for path in MEMORY_LIMITS:
+        with contextlib.suppress(OSError, ValueError):
+            limits.append(int(Path(path).read_text()) / 1e6)
+    return min(limits)
 
 
 class Gauge:
@@ -30,11 +47,11 @@ class Gauge:
         spare = nice + idle + iowait
         return spare, spare + user + system + sum(others)
 
-    def spare_share(self) -> float | None:
+    def look(self) -> Spare | None:
         """Since the last reading. None while the next is not due, since a new job takes time to show."""
         if time.monotonic() - self.looked_at < LOOK_SECONDS:
             return None
         now = self.read()
         share = (now[0] - self.before[0]) / max(1, now[1] - self.before[1])
         self.before, self.looked_at = now, time.monotonic()
-        return share
+        return Spare(share * len(self.names), meminfo_mb("MemAvailable"))

@@ -41,12 +41,13 @@ def row(results: Sequence[Result], label: str) -> str:
         sum(result.usage.seconds for result in results),
         sum(result.usage.cpu_seconds for result in results),
         sum(result.usage.written_mb for result in results),
+        max(result.usage.memory_mb for result in results),
     )
     return "".join(f"{figure:9.0f}" for figure in figures) + f"  {label}"
 
 
 def where_the_time_went(results: Sequence[Result]) -> str:
-    lines = ["", "".join(f"{title:>9}" for title in ("from s", "to s", "job s", "CPU s", "MB out"))]
+    lines = ["", "".join(f"{title:>9}" for title in ("from s", "to s", "job s", "CPU s", "MB out", "MB held"))]
     lines += [row([result], result.job.name) for result in results if result.job.kind is Kind.STEP]
     for kind in Kind:
         if group := [result for result in results if result.job.kind is kind]:

@@ -8,8 +8,8 @@ from pathlib import Path
 from .jobs import TESTS, Usage
 
 RECORDED = TESTS / "times.tsv"
-COLUMNS = ("job", "seconds", "cpu_seconds", "written_mb")
-GUESS = Usage(seconds=20, cpu_seconds=20, written_mb=600)
+COLUMNS = ("job", "seconds", "cpu_seconds", "written_mb", "memory_mb")
+GUESS = Usage(seconds=20, cpu_seconds=20, written_mb=600, memory_mb=1500)
 
 
 def read(path: Path) -> dict[str, Usage]:
