@@ -1,6 +1,7 @@
 """A twin outlasts errors of the disk, and comes back after its own."""
 
 import os
+import time
 from collections.abc import Callable
 
 from harness import mail
@@ -62,6 +63,30 @@ class TwinErrors(ClusterCase):
 
     def test_and_though_the_twin_cannot_be_read_at_first(self) -> None:
         self.overwrite_logs("twin", limit=READ_ATTEMPTS)
+        self.assert_mail_is_kept()
+
+    def test_twins_outlast_a_start_at_which_the_disks_drop_what_mends_the_logs(self) -> None:
+        self.start_once_with_a_lie("drop", "db0/log")
+
+    def test_and_one_at_which_they_garble_what_is_read_from_the_twins(self) -> None:
+        self.start_once_with_a_lie("flip_read", "db0/twin")
+
+    def start_once_with_a_lie(self, fault: str, files: str) -> None:
+        older = {node.id: (node.data / "db0/log").read_bytes() for node in self.nodes}
+        self.deliver()
+        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "the mail in each twin")
+
+        def harm(node: Node) -> None:
+            (node.data / "db0/log").write_bytes(older[node.id] + b"x" * 200_000)
+            self.disks[node].lie(fault, files)
+
+        self.restart_after(harm)
+        for disk in self.disks:
+            disk.await_count(fault)
+        wait_until(lambda: self.cluster.databases()[0]["state"] != "activating", self.cluster.summary)
+        # Nothing must happen now, so there is no condition to wait for. A node looks at its twins four times a second.
+        time.sleep(2)
+        self.restart_after(lambda node: self.disks[node].heal())
         self.assert_mail_is_kept()
 
     def test_twins_that_stay_unreadable_are_kept_and_waited_for(self) -> None:

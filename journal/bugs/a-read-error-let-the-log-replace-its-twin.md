@@ -21,4 +21,4 @@ From each opening on, a twin is *held*: it is not updated, shortened or deleted 
 |---|---|
 | Read errors in the page file stopped a database after a crash, if the twin was one write behind | Fixed: only errors in the two logs count. `test_errors_in_a_page_file_cast_no_doubt_on_a_twin_that_is_behind` |
 | One unreadable twin stops a database after a crash of all its nodes, and the status advised giving up the whole copy | The advice now names the twin. The wait stays, since the loss that it prevents is worse |
-| If every log is harmed, and every disk then drops the mending write or garbles two reads, the twins are overwritten while the database waits for that mail | Open, with no attempt. A log counts as current whenever it was read without errors. It should also have to reach the known commits |
+| If every log is harmed, and every disk then drops the mending write or garbles two reads, the twins are overwritten while the database waits for that mail | Fixed later. A log had counted as current whenever it was read without errors. Now its copy must also be trusted, and it must reach every known commit. `test_twins_outlast_a_start_at_which_the_disks_drop_what_mends_the_logs` and its neighbour both fail on 0.4.0 |

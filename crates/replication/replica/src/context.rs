@@ -314,10 +314,17 @@ impl Context {
         self.space.twin_room(self.store.config().database)
     }
 
+    /// Whether the log has every committed record that this disk ever held. That it could be read
+    /// does not show that: the twin may have more, which a lie of the disk has hidden.
+    fn is_log_current(&self) -> bool {
+        let store = &self.store;
+        self.trusted && store.unread().is_none() && store.known_commit() <= store.end().position
+    }
+
     pub fn note_footprint(&mut self) {
         let (room, reserve_bytes) = self.twin_room();
         (self.store).set_short_twin((room != TwinRoom::Ample).then_some(reserve_bytes));
-        let footprint = Footprint::of(&self.store);
+        let footprint = Footprint::of(&self.store, self.is_log_current());
         if std::mem::replace(&mut self.footprint, footprint) != footprint
             && (self.space).note_footprint(self.store.config().database, footprint)
         {

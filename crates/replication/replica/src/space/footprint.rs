@@ -49,7 +49,7 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    pub fn of(store: &Store) -> Self {
+    pub fn of(store: &Store, is_log_current: bool) -> Self {
         let (end, ring_bytes) = (store.end().position, store.config().log_bytes);
         // Which pages those records add is not known yet, so they count by their length.
         let unapplied = end - store.applied().position;
@@ -72,7 +72,7 @@ impl Footprint {
                 is_copy_stuck: store
                     .refused_write()
                     .is_some_and(|it| it.cause == Cause::NoSpace),
-                is_log_current: store.unread().is_none(),
+                is_log_current,
             },
         }
     }
