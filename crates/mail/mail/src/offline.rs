@@ -4,7 +4,7 @@
 
 mod redirects;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use candor_store::{Epoch, Interrupt, PAYLOAD_BYTES, PageId, Payload};
@@ -12,7 +12,7 @@ use candor_store::{ReadPages, VerifiedPage, WritePages};
 
 use crate::account::mailbox::Mailbox;
 use crate::job::{Stop, Stride};
-use crate::request;
+use crate::request::{self, receipts};
 use crate::schema::{Holding, Intent, ReceiptId, keys, records};
 use crate::{Address, FolderId, Query, Refusal, Reply, Request};
 
@@ -24,6 +24,8 @@ pub struct Offline {
     timeline: Epoch,
     /// `None` was never written.
     loaded: BTreeMap<PageId, Option<VerifiedPage>>,
+    /// The source has no good image of these.
+    lost: BTreeSet<PageId>,
     /// What finishing long changes has written. It is index pages only, since they move no content.
     changed: Images,
 }
@@ -35,6 +37,8 @@ pub enum Unanswered {
     /// [`Offline::load`] these, and ask again.
     Needs(Vec<PageId>),
     Refused(Refusal),
+    /// The answer depends on a page that was named to [`Offline::note_lost`].
+    Lost(PageId),
     /// The pages make no sense.
     Broken(String),
 }
@@ -53,6 +57,7 @@ impl Unanswered {
     fn new(stop: Stop, wanted: Vec<PageId>) -> Self {
         match stop {
             Stop::Interrupted(Interrupt::Wait) => Self::Needs(wanted),
+            Stop::Interrupted(Interrupt::Damaged(page)) => Self::Lost(page),
             Stop::Refused(refusal) => Self::Refused(refusal),
             stop => Self::Broken(stop.to_string()),
         }
@@ -70,8 +75,14 @@ impl Offline {
         Self {
             timeline,
             loaded: BTreeMap::new(),
+            lost: BTreeSet::new(),
             changed: Images::new(),
         }
+    }
+
+    /// Queries then do without the page where they can, as those of a running database do.
+    pub fn note_lost(&mut self, page: PageId) {
+        self.lost.insert(page);
     }
 
     pub fn load(&mut self, pages: BTreeMap<PageId, Option<VerifiedPage>>) {
@@ -82,6 +93,24 @@ impl Offline {
     }
 
     pub fn query(&mut self, request: &Request, query: &Query) -> Result<Reply, Unanswered> {
+        match self.query_once(request, query) {
+            // The lost page may be one of the receipts. They hold no mail, and a running database
+            // makes them anew, so an empty tree can stand for them whichever page it was.
+            Err(Unanswered::Lost(page)) => {
+                let root = receipts::TREE.root();
+                let before = self.changed.insert(root, Box::new(BLANK));
+                let outcome = self.query_once(request, query);
+                if matches!(outcome, Err(Unanswered::Lost(it)) if it == page) {
+                    self.changed.remove(&root);
+                    self.changed.extend(before.map(|it| (root, it)));
+                }
+                outcome
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn query_once(&mut self, request: &Request, query: &Query) -> Result<Reply, Unanswered> {
         let mut wanted = Vec::new();
         let outcome = match self.attempt_query(request, query, &mut wanted) {
             Err(Stop::Unfinished) => (self.finish_long_change(&request.account, &mut wanted))
@@ -201,12 +230,16 @@ impl ReadPages for Attempt<'_> {
     fn read(&mut self, page: PageId) -> Result<&Payload, Interrupt> {
         self.prefetch(page);
         let written = self.written.get(&page).map(|it| &**it);
-        written.or(self.pages.get(page)).ok_or(Interrupt::Wait)
+        let absence = match self.pages.lost.contains(&page) {
+            true => Interrupt::Damaged(page),
+            false => Interrupt::Wait,
+        };
+        written.or(self.pages.get(page)).ok_or(absence)
     }
 
     fn prefetch(&mut self, page: PageId) {
         let is_here = self.written.contains_key(&page) || self.pages.get(page).is_some();
-        if !is_here && !self.wanted.contains(&page) {
+        if !is_here && !self.pages.lost.contains(&page) && !self.wanted.contains(&page) {
             self.wanted.push(page);
         }
     }

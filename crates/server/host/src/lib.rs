@@ -57,6 +57,7 @@ pub use reach::Reach;
 pub use restoring::{NewCopies, RestoreSource, await_next_lift_step};
 pub use router::Caller;
 pub use safeguards::{NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, UndoneOrders};
+pub use set_aside::lacks_page;
 pub use volume::{
     AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, FIRST_DISK,
     IdentifyDisk, MAX_DISKS,

@@ -24,6 +24,7 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 
 pub(crate) use asking::{SetAsideAnswer, SetAsideQuestion};
+pub use reading::lacks_page;
 pub(crate) use reading::read_contents;
 
 const FOLDER: &str = "set-aside";

@@ -50,6 +50,7 @@ impl Archived {
                 Ok(found) => return Ok(Ok(found)),
                 Err(Unanswered::Needs(wanted)) => wanted,
                 Err(Unanswered::Refused(refusal)) => return Ok(Err(refusal.into())),
+                Err(Unanswered::Lost(_)) => unreachable!("no page of an archive is noted as lost"),
                 Err(Unanswered::Broken(problem)) => return Ok(Err(ApiError::Archive(problem))),
             };
             self.pages.load(self.snapshot.read(&wanted).await?);

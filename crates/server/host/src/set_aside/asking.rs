@@ -30,7 +30,7 @@ pub(crate) enum SetAsideQuestion {
     Find(Box<WantedPages>),
     /// The pages of the entry with that path, as its own map has them.
     Read(String, Vec<PageId>),
-    /// The epochs of the entry with that path. It needs format level 5.
+    /// The epochs of the entry with that path.
     Runs(String),
 }
 
@@ -56,21 +56,21 @@ impl Host {
         Some(copies.map(|it| it.1).collect())
     }
 
-    /// The timeline of such a copy, and the first of the `pages`, or all. `None` was never written.
+    /// The first few of such a copy's `pages`, or all. `None` was never written.
     pub async fn read_set_aside(
         &self,
         node: NodeId,
         database: DatabaseId,
         path: &str,
         pages: &[PageId],
-    ) -> Result<(Epoch, BTreeMap<PageId, Option<VerifiedPage>>), String> {
+    ) -> Result<BTreeMap<PageId, Option<VerifiedPage>>, String> {
         let pages = &pages[..pages.len().min(MAX_PAGES_AN_ANSWER)];
         let question = SetAsideQuestion::Read(path.to_owned(), pages.to_vec());
         let Some(SetAsideAnswer::Read(read)) = self.ask_set_aside(node, database, question).await
         else {
             return Err(format!("node {node} does not answer"));
         };
-        let ((timeline, images), identity) = (read?, store_config(self, database).identity);
+        let ((_, images), identity) = (read?, store_config(self, database).identity);
         let check = |(&page, image): (&PageId, Option<Bytes>)| {
             let Some(image) = image else {
                 return Ok((page, None));
@@ -79,14 +79,32 @@ impl Host {
             let (_, image) = whole.ok_or_else(|| format!("node {node} sent a bad page {page}"))?;
             Ok::<_, String>((page, Some(image)))
         };
-        Ok((
-            timeline,
-            pages
-                .iter()
-                .zip(images)
-                .map(check)
-                .collect::<Result<_, _>>()?,
-        ))
+        pages.iter().zip(images).map(check).collect()
+    }
+
+    /// The timeline in which such a copy's log ends. Finding it takes none of the copy's pages.
+    pub async fn timeline_of_set_aside(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        path: &str,
+    ) -> Result<Epoch, String> {
+        let runs = self.runs_of_set_aside(node, database, path).await?;
+        let opening = runs.iter().rfind(|it| it.epoch.starts_timeline(it.parent));
+        Ok(opening.map_or(Epoch(0), |it| it.epoch))
+    }
+
+    async fn runs_of_set_aside(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        path: &str,
+    ) -> Result<Vec<Run>, String> {
+        let question = SetAsideQuestion::Runs(path.to_owned());
+        match self.ask_set_aside(node, database, question).await {
+            Some(SetAsideAnswer::Runs(runs)) => runs,
+            _ => Err(format!("node {node} does not answer")),
+        }
     }
 
     /// Whether such a copy and the database each have changes of their own in their last common timeline.
@@ -96,16 +114,12 @@ impl Host {
         database: DatabaseId,
         path: &str,
     ) -> Result<bool, String> {
-        let question = SetAsideQuestion::Runs(path.to_owned());
-        let Some(SetAsideAnswer::Runs(runs)) = self.ask_set_aside(node, database, question).await
-        else {
-            return Err(format!("node {node} does not answer"));
-        };
+        let runs = self.runs_of_set_aside(node, database, path).await?;
         let silent = || "the database's active does not answer".to_owned();
         let active = self.assignment(database).ok_or_else(silent)?.active;
         let asking = self.ask(active, Question::History(database));
         match timeout(ANSWER_TIMEOUT, asking).await {
-            Ok(Response::History(kept)) => Ok(kept.forks_within_a_timeline(&runs?)),
+            Ok(Response::History(kept)) => Ok(kept.forks_within_a_timeline(&runs)),
             _ => Err(silent()),
         }
     }

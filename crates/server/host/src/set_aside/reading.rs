@@ -76,6 +76,29 @@ impl SetAside {
         path: &str,
         pages: Vec<PageId>,
     ) -> Result<(Epoch, Vec<Option<VerifiedPage>>), String> {
+        self.with_snapshot(config, path, |snapshot, disk| {
+            if let Some(at) = snapshot.hole().filter(|_| pages.is_empty()) {
+                return Err(format!(
+                    "the log of {path} is damaged at {at}, so what was saved later cannot be read"
+                ));
+            }
+            let images = snapshot.read(pages).finish(disk);
+            let images = images.map_err(|page| lacks_page(path, page))?;
+            Ok((snapshot.timeline(), images))
+        })
+    }
+
+    /// The entry's log, epoch by epoch.
+    pub fn runs(&self, config: Config, path: &str) -> Result<Vec<Run>, String> {
+        self.with_snapshot(config, path, |snapshot, _| Ok(snapshot.runs()))
+    }
+
+    fn with_snapshot<T>(
+        &self,
+        config: Config,
+        path: &str,
+        read: impl FnOnce(&SetAsideSnapshot, &Entry) -> Result<T, String>,
+    ) -> Result<T, String> {
         let entries = self
             .copies(config.database)
             .map_err(|error| error.to_string())?;
@@ -88,30 +111,13 @@ impl SetAside {
             None => (SetAsideSnapshot::open(config).finish(&disk))
                 .map_err(|error| format!("{path} cannot be opened: {error}"))?,
         };
-        let hole = snapshot.hole().filter(|_| pages.is_empty());
-        let (timeline, read) = (snapshot.timeline(), snapshot.read(pages).finish(&disk));
+        let result = read(&snapshot, &disk);
         // A log that gave read errors may have been cut short, and with it the mail.
         if disk.has_failed.into_inner() {
             return Err(format!("{path} gives read errors"));
         }
         *last = Some((path.to_owned(), Instant::now(), snapshot));
-        if let Some(at) = hole {
-            return Err(format!(
-                "the log of {path} is damaged at {at}, so what was saved later cannot be read"
-            ));
-        }
-        Ok((
-            timeline,
-            read.map_err(|page| format!("{path} lacks page {page}"))?,
-        ))
-    }
-
-    /// The entry's log, epoch by epoch.
-    pub fn runs(&self, config: Config, path: &str) -> Result<Vec<Run>, String> {
-        self.read_pages(config, path, vec![PageId(0)])?;
-        let last = self.snapshot.lock();
-        let opened = last.as_ref().filter(|it| it.0 == path);
-        (opened.map(|it| it.2.runs())).ok_or_else(|| "another entry is being read".to_owned())
+        result
     }
 
     /// It does not wait for a search.
@@ -123,6 +129,12 @@ impl SetAside {
             opened.retain(|_, (at, _)| at.elapsed() < KEEP_OPEN);
         }
     }
+}
+
+/// What a node answers if the entry at `path` has no good image of a page. It is all that tells
+/// the asking node which page is lost, so every release uses these words.
+pub fn lacks_page(path: &str, page: PageId) -> String {
+    format!("{path} lacks page {page}")
 }
 
 /// Reads the whole map of the copy's files in `folder`, and their log since.

@@ -1,9 +1,8 @@
 //! Reads a set-aside copy, on whichever node it lies.
 
 use candor_disk::DatabaseId;
-use candor_host::Host;
+use candor_host::{Host, lacks_page};
 use candor_mail::{Address, Answer, Offline, Operation, Query, Refusal, Request, Unanswered};
-use candor_store::PageId;
 
 use super::SetAsideCopy;
 use crate::user_restore::reader::{Reader, unexpected};
@@ -25,10 +24,8 @@ impl OpenCopy {
         database: DatabaseId,
         copy: &SetAsideCopy,
     ) -> Result<Self, ApiError> {
-        let read = host
-            .read_set_aside(copy.node, database, &copy.path, &[PageId(0)])
-            .await;
-        let (timeline, _) = read.map_err(ApiError::Archive)?;
+        let asking = host.timeline_of_set_aside(copy.node, database, &copy.path);
+        let timeline = asking.await.map_err(ApiError::Archive)?;
         Ok(Self {
             host: host.clone(),
             database,
@@ -61,9 +58,17 @@ impl OpenCopy {
                         .host
                         .read_set_aside(*node, self.database, path, &wanted)
                         .await;
-                    self.pages.load(read.map_err(ApiError::Archive)?.1);
+                    match read {
+                        Ok(pages) => self.pages.load(pages),
+                        Err(problem) => {
+                            let is_named = |page: &_| problem == lacks_page(path, *page);
+                            let lost = wanted.into_iter().find(is_named);
+                            (self.pages).note_lost(lost.ok_or(ApiError::Archive(problem))?);
+                        }
+                    }
                     continue;
                 }
+                Err(Unanswered::Lost(page)) => lacks_page(path, page),
                 Err(Unanswered::Broken(problem)) => problem,
             };
             return Err(ApiError::Archive(problem));

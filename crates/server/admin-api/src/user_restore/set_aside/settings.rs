@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use axum::body::Bytes;
 use candor_login::Meaning;
-use candor_mail::{Address, Answer, Change, Query, Refusal, ScriptEdit};
+use candor_mail::{Address, Answer, Change, Query, Refusal, ScriptEdit, ScriptRefusal};
 
 use super::AccountReport;
 use crate::user_restore::fenced::Fenced;
@@ -97,25 +98,45 @@ pub(super) async fn put_back_scripts(
         if !texts.insert(digest.into()) {
             continue;
         }
-        let name = match names.contains(&old_name) {
-            true => format!("put back {}", &digest.to_hex()[..8]),
-            false => old_name.clone(),
+        let spare_name = format!("put back {}", &digest.to_hex()[..8]);
+        let name = match service {
+            None if names.contains(&old_name) => Some(spare_name),
+            None => Some(old_name.clone()),
+            Some(service) => {
+                add_script(service, &report.address, source, spare_name, &old_name).await?
+            }
         };
-        let put = Change::EditScripts(ScriptEdit::Put {
-            name: name.clone(),
-            source,
-        });
-        if let Some(service) = service
-            && !matches!(
-                service.change(&report.address, put).await?,
-                Answer::Script(Ok(_))
-            )
-        {
-            (report.problem)
-                .get_or_insert(format!("it has no room for the Sieve script {old_name:?}"));
-            continue;
+        match name {
+            Some(name) => report.scripts.push(name),
+            None => {
+                (report.problem)
+                    .get_or_insert(format!("it has no room for the Sieve script {old_name:?}"));
+            }
         }
-        report.scripts.push(name);
     }
     Ok(())
+}
+
+/// Returns the name that the script has got, unless there is no room for it.
+///
+/// Storing a script replaces any of that name, and the user or another run may have taken
+/// `old_name` since we looked. So it is stored under a name that follows from its text, and then
+/// renamed, which replaces nothing.
+async fn add_script(
+    service: &Fenced,
+    user: &Address,
+    source: Bytes,
+    spare_name: String,
+    old_name: &str,
+) -> Result<Option<String>, ApiError> {
+    let edit = async |edit| service.change(user, Change::EditScripts(edit)).await;
+    let name = spare_name.clone();
+    let Answer::Script(Ok(_)) = edit(ScriptEdit::Put { name, source }).await? else {
+        return Ok(None);
+    };
+    let (from, to) = (spare_name.clone(), old_name.to_owned());
+    Ok(Some(match edit(ScriptEdit::Rename { from, to }).await? {
+        Answer::Script(Err(ScriptRefusal::Exists)) => spare_name,
+        _ => old_name.to_owned(),
+    }))
 }
