@@ -397,3 +397,9 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `each_folder_above_an_export_is_synced_*` no longer forbids a sync of the folders above the new ones | The product now syncs those, since an earlier try may have made them. Checked by another, by reading: the same three syncs are demanded, now after a failed try |
 | `a_twin_that_is_new_or_stale_gets_all_of_the_log` tells the disk at each sample that the log is current, as a node does | A twin is now held until then. Checked by another, by reading: as strict on the result, though a twin that is missing in an early sample is now waited for |
 | Four timed tests run at once on 32 cores, and no longer ten | [One failover took 3.3 s beside the others](test-schedule.md). No test's limit, load or seed changed. **Gentler,** since they meet less unrelated load. Failovers on an overloaded disk remain a known issue. **Nobody else has checked this** |
+
+## IMAP below format level 5
+
+| change | why |
+|---|---|
+| `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. **Nobody else has checked this** |

@@ -64,3 +64,21 @@ At first only deletion was: the whole request stood still during a silence, and 
 Now only the sending waits, as in IMAP. After a slow hash that costs up to a second, once.
 
 The last 0.1 s stay. A position taken when the command arrives would not close them, since the command may have been on its way as long. Only a probe before every sending would.
+
+## Ask the kernel for the acknowledgement
+
+Three mistakes in 0.4.0 let a late command destroy mail that was saved after its client had gone.
+
+| mistake | now |
+|---|---|
+| The probe wrote half a line, and took the sending of the other half for the acknowledgement of the first, because Nagle's algorithm holds it back until then. Linux's tail loss probe sends it after 0.2 s anyway | The probe writes the line, and waits until `TCP_INFO` shows no packet in flight and none unsent. TLS and DEFLATE lie above the socket, so they need nothing of their own |
+| A STORE, EXPUNGE or MOVE was allowed one MODSEQ as its own, even if it had changed nothing. Another session's change passed for that | A MODSEQ is a command's own only if the answer says that it made a change |
+| News counted as known once it had been written, if no further command had been read by then | It counts once the client has acknowledged it. The kernel is asked only while there is such news |
+
+A fourth of the same kind turned up in reading: a FETCH that sets `\Seen` took no notice of news that an earlier command of its pipeline had fetched.
+
+The wrong guess behind the first was that only an unsafe call could read the acknowledgement. The links already read `TCP_INFO` through `nix`.
+The older tests missed it because the vanished client's address always answered again, with a reset. `test_unheard_clients` keeps it silent.
+
+POP3 and ManageSieve share none of this. A POP3 QUIT removes only the UIDs that its client has named. ManageSieve's probe is a TCP keepalive, which passes only once a packet has come.
+Behind a proxy the acknowledgement is the proxy's, as it was before.

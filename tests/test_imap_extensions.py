@@ -1,18 +1,14 @@
-"""COMPRESS=DEFLATE against zlib, and SAVEDATE across an upgrade."""
+"""COMPRESS=DEFLATE against zlib."""
 
 import io
 import random
 import socket
-import time
 import zlib
-from datetime import datetime
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import CANDOR, address
+from harness.cluster import address
 from harness.secure import start_securely
-from harness.system import wait_until
-from test_upgrades import OLDER, Steps
 
 USER = address(0)
 
@@ -91,27 +87,3 @@ class Compression(ClusterCase):
         node.resume()
         self.assertTrue(session.line().startswith(b"a OK"))
         self.assertRegex(zlib.decompressobj(-15).decompress(session.input.read()), rb"(?s)Still working.*\nd OK")
-
-
-class Upgrade(Steps, ClusterCase):
-    uses_etcd = True
-
-    def test_save_dates_are_kept_by_the_older_build_and_shown_once_all_nodes_can(self):
-        self.start_at_level_3(databases=1, users=1)
-        node, began = self.cluster.nodes[0], int(time.time())
-        node.imap(USER).ok('APPEND INBOX "01-Jan-1999 00:00:00 +0000"', b"Subject: x\r\n\r\nold words")
-        ended = time.time()
-        self.replace(self.cluster.nodes, OLDER)
-        self.replace([node], CANDOR)
-        session = compressed(node)
-        session.ok("SELECT INBOX")
-        self.assertIn(b'PREVIEW "old words"', session.ok("FETCH 1 PREVIEW").untagged[0])
-        self.assertNotIn(b"SAVEDATE", session.ok("CAPABILITY").untagged[0])
-        for command in ("FETCH 1 SAVEDATE", "SEARCH SAVEDSINCE 1-Jan-2000"):
-            self.assertIn("upgrade finish", session.run(command).text)
-        self.replace(self.cluster.others(node), CANDOR)
-        self.finish()
-        wait_until(lambda: b"SAVEDATE" in session.ok("CAPABILITY").untagged[0], "the extension to be offered")
-        text = session.ok("FETCH 1 SAVEDATE").untagged[0].decode().split('"')[1]
-        self.assertTrue(began - 1 <= datetime.strptime(text, "%d-%b-%Y %H:%M:%S %z").timestamp() <= ended, text)
-        self.assertEqual(session.ok("SEARCH SAVEDSINCE 1-Jan-2000").parsed("SEARCH"), [["SEARCH", "1"]])

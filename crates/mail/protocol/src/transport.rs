@@ -36,12 +36,17 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         Duration::ZERO
     }
 
+    /// Whether the other end has acknowledged all that has been written and flushed.
+    fn has_acknowledged_all(&self) -> bool {
+        true
+    }
+
     /// Ends once nothing that was written waits to be sent. The caller bounds the wait.
     fn drain(&mut self) -> impl Future<Output = io::Result<()>> + Send {
         async { Ok(()) }
     }
 
-    /// Sends a line of a few bytes, and succeeds once the other end has taken some of it. An end
+    /// Sends a line of a few bytes, and succeeds once the other end has acknowledged it. An end
     /// that is closed for reading too resets the connection instead. The caller bounds the wait.
     fn probe(&mut self, line: &[u8]) -> impl Future<Output = io::Result<()>> + Send {
         async move { self.write_all(line).await }

@@ -27,7 +27,7 @@ pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};
 pub use levels::{Build, BuildTooOld, Levels};
 pub use links::keyring::{Keyring, LinkKey, PublicLinkKey};
-pub use links::losses::silence_of;
+pub use links::losses::{packets_in_flight, silence_of};
 pub use links::old_peers::find_old_peers;
 pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,

@@ -49,18 +49,34 @@ fn events(socket: &TcpStream, wanted: PollFlags) -> io::Result<PollFlags> {
     Ok(watched[0].revents())
 }
 
-async fn all_sent(socket: &TcpStream) -> io::Result<()> {
-    let (options, began) = (SockRef::from(socket), Instant::now());
+/// Whether the kernel has sent all that was written. It fails if the connection has.
+fn has_sent_all(socket: &TcpStream) -> io::Result<bool> {
+    let options = SockRef::from(socket);
     // At 1, the socket is writable only when all has been sent.
     options.set_tcp_notsent_lowat(1)?;
-    loop {
-        let pause = (began.elapsed() / 16).clamp(PROBE_POLL_EVERY, SLOWEST_POLL);
-        match events(socket, PollFlags::OUT)? {
-            PollFlags::OUT => return options.set_tcp_notsent_lowat(UNSENT_BYTES),
-            none if none.is_empty() => tokio::time::sleep(pause).await,
-            _ => return Err(io::ErrorKind::ConnectionReset.into()),
-        }
+    let events = events(socket, PollFlags::OUT);
+    options.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    match events? {
+        PollFlags::OUT => Ok(true),
+        none if none.is_empty() => Ok(false),
+        _ => Err(io::ErrorKind::ConnectionReset.into()),
     }
+}
+
+/// Whether the other end has acknowledged all that was written. It fails if the connection has.
+fn is_all_acknowledged(socket: &TcpStream) -> io::Result<bool> {
+    // A reset also leaves no packet in flight, so the last look is for that.
+    Ok(has_sent_all(socket)?
+        && candor_cluster::packets_in_flight(socket)? == 0
+        && has_sent_all(socket)?)
+}
+
+async fn until(socket: &TcpStream, holds: fn(&TcpStream) -> io::Result<bool>) -> io::Result<()> {
+    let began = Instant::now();
+    while !holds(socket)? {
+        tokio::time::sleep((began.elapsed() / 16).clamp(PROBE_POLL_EVERY, SLOWEST_POLL)).await;
+    }
+    Ok(())
 }
 
 impl Transport for ClientStream {
@@ -87,21 +103,19 @@ impl Transport for ClientStream {
         silence.unwrap_or_default()
     }
 
-    async fn drain(&mut self) -> io::Result<()> {
-        self.flush().await?;
-        all_sent(self.socket()?).await
+    fn has_acknowledged_all(&self) -> bool {
+        (self.socket().and_then(is_all_acknowledged)).unwrap_or(false)
     }
 
-    /// Nagle's algorithm keeps the line's end back until its start has been acknowledged. So that
-    /// shows the acknowledgement, which otherwise only an unsafe call could read.
+    async fn drain(&mut self) -> io::Result<()> {
+        self.flush().await?;
+        until(self.socket()?, has_sent_all).await
+    }
+
     async fn probe(&mut self, line: &[u8]) -> io::Result<()> {
-        self.socket()?.set_nodelay(false)?;
-        let (start, end) = line.split_at(line.len() / 2);
-        for part in [start, end] {
-            self.write_all(part).await?;
-            self.drain().await?;
-        }
-        self.socket()?.set_nodelay(true)
+        self.write_all(line).await?;
+        self.flush().await?;
+        until(self.socket()?, is_all_acknowledged).await
     }
 
     /// A client that is still silent when the caller gives up loses its connection.

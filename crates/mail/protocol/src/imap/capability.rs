@@ -2,7 +2,6 @@
 
 use super::Settings;
 use super::connection::Connection;
-use super::further_items::LEVEL_OF_FURTHER_ITEMS;
 use crate::{Tls, Transport};
 
 #[rustfmt::skip]
@@ -38,28 +37,25 @@ const ALWAYS: &[&str] = &[
     "THREAD=REFERENCES",
     "UIDPLUS",
     "UNSELECT",
+    "OBJECTID",
+    "SAVEDATE",
 ];
 
 /// The text of a CAPABILITY response, which is also that of the response code.
-pub fn text(settings: &Settings, level: u64) -> String {
+pub fn text(settings: &Settings) -> String {
     let mut text = String::with_capacity(512);
     text.push_str("CAPABILITY");
     for name in ALWAYS {
         text.extend([" ", name]);
     }
-    text.extend((level >= LEVEL_OF_FURTHER_ITEMS).then_some(" OBJECTID SAVEDATE"));
     let limit = settings.max_message_bytes;
     text.extend([" APPENDLIMIT=", itoa::Buffer::new().format(limit)]);
     text
 }
 
 /// As [`text`], with the ways to log in that this connection has now.
-pub fn before_login(
-    connection: &Connection<impl Transport>,
-    takes_tokens: bool,
-    level: u64,
-) -> String {
-    let mut text = text(&connection.settings, level);
+pub fn before_login(connection: &Connection<impl Transport>, takes_tokens: bool) -> String {
+    let mut text = text(&connection.settings);
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");
     }

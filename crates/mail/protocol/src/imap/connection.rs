@@ -1,6 +1,7 @@
 //! The client's end: whole commands in, responses out, and the limits on both.
 
 mod callers;
+mod news;
 
 use std::io;
 use std::pin::pin;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{ModSeq, Refusal, Uid};
+use candor_mail::{Refusal, Watch};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
@@ -79,10 +80,12 @@ pub struct Connection<T> {
     has_been_probed: bool,
     /// The present command may destroy mail that its client has not been told of.
     pub reaches_untold_mail: bool,
-    /// The present command was sent before some news that has been told since.
-    pub is_ahead_of_news: bool,
-    /// The selected folder's UIDNEXT and MODSEQ, as the client knew them when the command began.
-    pub known_before_command: (Uid, ModSeq),
+    /// The client may have sent the present command before it had all the news that has been told.
+    is_ahead_of_news: bool,
+    /// The view of the selected folder when the command began.
+    known_before_command: Option<Watch>,
+    /// How many MODSEQs the present command has taken in that folder.
+    own_changes: u64,
     is_broken: bool,
     /// How long the present command has waited for its client to send or to read.
     pub client_time: Duration,
@@ -109,7 +112,8 @@ impl<T: Transport> Connection<T> {
             has_been_probed: false,
             reaches_untold_mail: false,
             is_ahead_of_news: false,
-            known_before_command: (Uid(0), ModSeq(0)),
+            known_before_command: None,
+            own_changes: 0,
             is_broken: false,
             client_time: Duration::ZERO,
             selected_name: Box::default(),
@@ -155,13 +159,13 @@ impl<T: Transport> Connection<T> {
 
     /// Reads a command. That of an APPEND stops short of the message.
     pub async fn read_command(&mut self, limits: Limits) -> Result<Frame, Failure> {
-        self.is_ahead_of_news &= !self.input.is_empty();
+        let was_waiting = !self.input.is_empty();
         self.input.shrink();
         if !self.pipeline.has_next() {
             self.out.shrink();
         }
         self.hold_nothing();
-        (self.ahead_bytes, self.reaches_untold_mail) = (0, false);
+        self.ahead_bytes = 0;
         self.skip_rest_of_command(limits).await?;
         let mut lines = 0;
         loop {
@@ -183,6 +187,7 @@ impl<T: Transport> Connection<T> {
                 is_cut_short = true;
             }
             (self.unread, self.command_began) = (line.literal, self.input.heard_at);
+            self.note_arrival(was_waiting);
             let text = self.input.take_command(&line);
             return Ok(Frame { text, is_cut_short });
         }

@@ -244,6 +244,10 @@ impl<T: Transport> Transport for Compressible<T> {
         self.stream.can_be_left_unseen()
     }
 
+    fn has_acknowledged_all(&self) -> bool {
+        self.stream.has_acknowledged_all()
+    }
+
     fn silence(&self) -> Duration {
         self.stream.silence()
     }

@@ -9,13 +9,6 @@ use super::rows::held_bytes;
 use super::selection::Selection;
 use crate::{MailService, Transport};
 
-/// Below this, some node may not know the queries.
-pub const LEVEL_OF_FURTHER_ITEMS: u64 = 4;
-const TOO_EARLY: Failure = Failure::No(
-    "UNAVAILABLE",
-    "SAVEDATE and EMAILID work only after `candor upgrade finish`",
-);
-
 /// Of one batch of rows.
 #[derive(Default)]
 pub struct FurtherItems {
@@ -42,9 +35,6 @@ impl FurtherItems {
         messages: &mut Vec<Message>,
         wanted: WantedItems,
     ) -> Result<Self, Failure> {
-        if selection.user.service.level() < LEVEL_OF_FURTHER_ITEMS {
-            return Err(TOO_EARLY);
-        }
         let mut all = Self::default();
         if wanted.save_dates {
             let query = |folder, uids| Query::SaveDates { folder, uids };

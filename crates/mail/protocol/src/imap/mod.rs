@@ -12,6 +12,7 @@ mod connection;
 mod content;
 mod decoded;
 mod deflate;
+mod descriptions;
 mod enabled;
 mod further_items;
 mod grants;

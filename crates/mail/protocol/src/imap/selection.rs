@@ -79,9 +79,7 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
 
     /// Whether a STORE goes as [`Change::StoreKnown`] first. It need not if the client is asked for anyway.
     pub fn checks_stores(&self) -> bool {
-        self.user.has_checked_changes()
-            && self.connection.can_be_left_unseen()
-            && !self.connection.reaches_untold_mail
+        self.connection.can_be_left_unseen() && !self.connection.reaches_untold_mail
     }
 
     pub async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {

@@ -132,10 +132,9 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
     }
 
     fn put_capabilities(&mut self) {
-        let level = self.service.level();
         let text = match self.user {
-            None => capability::before_login(&self.connection, self.login.takes_tokens(), level),
-            Some(_) => capability::text(&self.connection.settings, level),
+            None => capability::before_login(&self.connection, self.login.takes_tokens()),
+            Some(_) => capability::text(&self.connection.settings),
         };
         self.connection.out.put(text);
     }
@@ -183,16 +182,8 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         let began = Instant::now();
         self.connection.client_time = Default::default();
         let mut _pass = None;
-        let before = self.selected.as_ref().map(View::watch);
-        let is_own_change = matches!(
-            command,
-            Ok(Command::Store(_) | Command::Expunge(_) | Command::Move(..))
-        );
-        self.connection.reaches_untold_mail =
-            self.connection.is_ahead_of_news && command.as_ref().is_ok_and(overwrites_mail);
-        if let Some(before) = before {
-            self.connection.known_before_command = (before.uid_next, before.known.0);
-        }
+        let overwrites_mail = command.as_ref().is_ok_and(overwrites_mail);
+        (self.connection).begin_command(self.selected.as_ref().map(View::watch), overwrites_mail);
         let answers_left = self.connection.pipeline.answers_left();
         let outcome = match command {
             Ok(command) => match self.admit(&command).await {
@@ -204,10 +195,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             },
             Err(failure) => Err(failure),
         };
-        if answers_left > 0 && self.connection.pipeline.answers_left() >= answers_left {
-            tracing::error!("a pipelined command has left its answer, which the next would get");
-            return Err(Failure::Broken);
-        }
+        self.connection.pipeline.end_command(answers_left)?;
         if let Some(operation) = timed {
             let took = began.elapsed().saturating_sub(self.connection.client_time);
             timings::note(operation, recording::classify(&outcome), took);
@@ -228,11 +216,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         self.tell_news(may_renumber, outcome.is_ok()).await?;
         if let Some(view) = &mut self.selected {
             view.conclude(&mut outcome, &mut self.connection.out);
-            let now = view.watch();
-            self.connection.is_ahead_of_news |= before.is_none_or(|it| {
-                (it.folder, it.uid_next) != (now.folder, now.uid_next)
-                    || now.known.0.0 > it.known.0.0 + u64::from(is_own_change)
-            });
+            self.connection.end_command(view);
         }
         let tag = syntax::tag(&frame.text).unwrap_or(b"*");
         put_completion(&mut self.connection.out, tag, &outcome);
@@ -389,7 +373,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 let (client, outflow) = (self.login.describe_client(), settings.outflow.clone());
                 let (mut user, done) = (
                     User::new(service, account, incarnation, client, outflow),
-                    capability::text(settings, self.service.level()),
+                    capability::text(settings),
                 );
                 self.connection.out.own_namespace = user.own_namespace().await?;
                 user.expiry = self.login.expiry();

@@ -70,18 +70,6 @@ impl<S: MailService> User<S> {
         )
     }
 
-    pub fn has_object_ids(&self) -> bool {
-        self.service.level() >= candor_mail::OBJECT_IDS_LEVEL
-    }
-
-    pub fn has_folder_salts(&self) -> bool {
-        self.service.level() >= candor_mail::FOLDER_SALTS_LEVEL
-    }
-
-    pub fn has_checked_changes(&self) -> bool {
-        self.service.level() >= candor_mail::CHECKED_CHANGES_LEVEL
-    }
-
     pub fn reader(&self) -> &Arc<Reader> {
         (self.reader).get_or_init(|| self.outflow.reader(&self.account))
     }
@@ -141,14 +129,11 @@ impl<S: MailService> User<S> {
         mut view: Option<&mut View>,
         connection: &mut Connection<impl Transport>,
     ) -> Result<Answer, Refusal> {
-        if self.has_checked_changes() {
-            match self
-                .change(checked, view.as_deref_mut(), connection)
-                .await?
-            {
-                Answer::Done => {}
-                answer => return Ok(answer),
-            }
+        let answer = self
+            .change(checked, view.as_deref_mut(), connection)
+            .await?;
+        if answer != Answer::Done {
+            return Ok(answer);
         }
         connection.reaches_untold_mail = true;
         self.change(unchecked, view, connection).await

@@ -3,6 +3,7 @@
 mod accounts;
 mod binary;
 mod changes;
+mod conflicts;
 mod costs;
 mod crossings;
 mod extensions;

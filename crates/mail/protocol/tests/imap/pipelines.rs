@@ -266,3 +266,28 @@ async fn a_run_of_appends_may_be_an_accounts_first_change_or_skip_uids() {
         world.mail.skip();
     }
 }
+
+#[tokio::test]
+async fn a_run_of_status_gives_each_mailboxid_as_it_is_given_alone() {
+    let (world, mut client) = World::with_messages(1).await;
+    client.run("CREATE Work").await;
+    let commands = [
+        "INBOX (MESSAGES)",
+        "Work (MESSAGES MAILBOXID)",
+        "None (MAILBOXID)",
+        "INBOX (MAILBOXID)",
+    ]
+    .map(|it| format!("STATUS {it}"));
+    let mut alone = Vec::new();
+    for command in &commands {
+        alone.push(client.ask(command).await);
+    }
+    for first in 0..3 {
+        world.take_calls();
+        assert_eq!(
+            pipelined(&mut client, &commands[first..]).await,
+            alone[first..]
+        );
+        assert_eq!(world.take_calls().len(), 1);
+    }
+}

@@ -29,6 +29,8 @@ pub struct World {
     pub admission_delay: Duration,
     pub budget: Budget,
     pub is_busy: Arc<AtomicBool>,
+    /// The format level that the sessions' node has heard of.
+    pub level: u64,
 }
 
 pub struct WorldLookout(World, watch::Receiver<()>);
@@ -44,6 +46,7 @@ impl World {
             admission_delay: Duration::ZERO,
             budget: Budget::default(),
             is_busy: Arc::default(),
+            level: candor_mail::LEVEL,
         };
         world.create_account();
         world
@@ -134,6 +137,10 @@ impl World {
 }
 
 impl MailService for World {
+    fn level(&self) -> u64 {
+        self.level
+    }
+
     async fn admit(&self, _: &Address, _: bool) -> Result<candor_protocol::Pass, Refusal> {
         if !self.admission_delay.is_zero() {
             tokio::time::sleep(self.admission_delay).await;

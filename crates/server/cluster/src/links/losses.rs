@@ -11,8 +11,11 @@ use candor_replica::PacketCounts;
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 
-/// Linux's `struct tcp_info` as of 4.19, and the places of five of its fields.
+/// Linux's `struct tcp_info` as of 4.19, and the places of some of its fields.
 type Words = [u32; 56];
+/// The start of it, which every kernel gives.
+type FirstWords = [u32; 7];
+const UNACKED: usize = 6;
 const LAST_DATA_RECV: usize = 13;
 const LAST_ACK_RECV: usize = 14;
 const TOTAL_RETRANS: usize = 25;
@@ -20,6 +23,13 @@ const DATA_SEGS_OUT: usize = 39;
 const DSACK_DUPS: usize = 54;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
+sockopt_impl!(
+    ShortTcpInfo,
+    GetOnly,
+    libc::IPPROTO_TCP,
+    libc::TCP_INFO,
+    FirstWords
+);
 
 /// `nix` panics if the kernel's answer is shorter than asked for.
 static HAS_ALL_FIELDS: LazyLock<bool> = LazyLock::new(|| {
@@ -45,6 +55,11 @@ pub fn silence_of(socket: &impl AsFd) -> Option<Duration> {
     let info = HAS_ALL_FIELDS.then(|| getsockopt(socket, TcpInfo))?.ok()?;
     let ms = info[LAST_DATA_RECV].min(info[LAST_ACK_RECV]);
     Some(Duration::from_millis(ms.into()))
+}
+
+/// How many packets were sent and not yet acknowledged. A connection that has failed has none.
+pub fn packets_in_flight(socket: &impl AsFd) -> std::io::Result<u32> {
+    Ok(getsockopt(socket, ShortTcpInfo)?[UNACKED])
 }
 
 #[cfg(test)]

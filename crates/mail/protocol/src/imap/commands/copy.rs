@@ -30,6 +30,7 @@ pub async fn move_to(
     let count = selection.view.count();
     // The client must learn the new UIDs before the EXPUNGE responses make it forget the old.
     if let Some(code) = transfer(selection, &target, &to, true).await? {
+        selection.connection.count_own_change();
         let out = &mut selection.connection.out;
         out.put("* OK [").put(code).put("] Moved\r\n");
     }
@@ -86,16 +87,11 @@ async fn change_alone(
     selection.connection.reaches_untold_mail |= remove && uids.max() > Some(last_told);
     // RFC 2180 wants none copied if one is gone.
     let needs_all = target.has_sequence_numbers() && uids.len() > 1;
-    let can_ask_for_all = selection.user.has_checked_changes();
-    if needs_all && !can_ask_for_all {
-        // One that goes after this look is merely missing from COPYUID, as it would be by UID.
-        selection.refresh().await?;
-    }
     if target.has_sequence_numbers() && !uids.is_disjoint(selection.view.expunged()) {
         return Err(Failure::EXPUNGED);
     }
     let folder = selection.view.folder();
-    let change = match needs_all && can_ask_for_all {
+    let change = match needs_all {
         true => Change::CopyAll {
             folder,
             uids,

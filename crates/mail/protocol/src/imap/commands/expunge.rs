@@ -1,6 +1,6 @@
 //! EXPUNGE and CLOSE.
 
-use candor_mail::{Change, Refusal, UidSet, Watch};
+use candor_mail::{Answer, Change, Refusal, UidSet, Watch};
 
 use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -27,7 +27,12 @@ pub async fn expunge(
     let [checked, unchecked] = changes(known, uids);
     let view = Some(&mut *selection.view);
     match Box::pin((selection.user).destroy(checked, unchecked, view, selection.connection)).await {
-        Ok(_) => Ok(Done::Plainly),
+        Ok(answer) => {
+            if matches!(answer, Answer::Expunged(uids) if !uids.is_empty()) {
+                selection.connection.count_own_change();
+            }
+            Ok(Done::Plainly)
+        }
         Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
         Err(refusal) => Err(refusal.into()),
     }

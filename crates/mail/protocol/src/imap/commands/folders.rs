@@ -1,6 +1,6 @@
 //! CREATE, DELETE, RENAME, SUBSCRIBE, UNSUBSCRIBE and NAMESPACE.
 
-use candor_mail::{Answer, Change, INBOX, Operation, Query};
+use candor_mail::{Answer, Change, INBOX};
 
 use crate::imap::connection::Connection;
 use crate::imap::names::{announce, put_namespace, stored_name};
@@ -51,10 +51,6 @@ pub async fn change(
         }
     };
     connection.reaches_untold_mail = matches!(change, Change::DeleteFolder { .. });
-    let created = match &change {
-        Change::CreateFolder { name, .. } if user.has_object_ids() => Some(name.clone()),
-        _ => None,
-    };
     let mut attributes = &[][..];
     let answer = user.change(change, selected.as_mut(), connection).await?;
     let new_id = match answer {
@@ -75,16 +71,7 @@ pub async fn change(
     if let Some((name, known_as)) = announcement {
         announce(&mut connection.out, attributes, &name, &known_as);
     }
-    if let Some(id) = new_id {
-        return Ok(Done::With(format!("MAILBOXID ({id})")));
-    }
-    // Below level 5 it takes a query. The folder has been made, so a failure here must not fail the command.
-    if let Some(name) = created
-        && let Ok(Answer::Folder(folder)) = user.ask(Operation::Query(Query::Folder { name })).await
-    {
-        return Ok(Done::With(user.mailbox_id(&folder, 0)));
-    }
-    Ok(Done::Plainly)
+    Ok(new_id.map_or(Done::Plainly, |id| Done::With(format!("MAILBOXID ({id})"))))
 }
 
 /// A separator at the end only says that the client means to put folders inside.

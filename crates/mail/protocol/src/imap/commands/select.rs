@@ -39,16 +39,11 @@ pub async fn select(
         true => Recent::claiming(connection.settings.grants.clone(), user.account.key()),
         false => Recent::default(),
     };
-    let query = match (user.has_folder_salts(), claims_recent) {
-        (true, _) => Query::OpenWithSalt {
-            name,
-            claims_recent,
-        },
-        (false, true) => Query::Select { name },
-        (false, false) => Query::Open { name },
+    let query = Query::OpenWithSalt {
+        name,
+        claims_recent,
     };
     let (mut opened, salt) = match user.ask(Operation::Query(query)).await? {
-        Answer::Opened(opened) => (opened, 0),
         Answer::OpenedWithSalt(opened, salt) => (opened, salt),
         other => return Err(Failure::unexpected(other)),
     };
@@ -63,11 +58,9 @@ pub async fn select(
     }
     out.code("UIDVALIDITY", folder.uid_validity.0, "UIDs valid");
     out.code("UIDNEXT", folder.uid_next.0, "Next UID");
-    if user.has_object_ids() {
-        out.put("* OK [")
-            .put(user.mailbox_id(folder, salt))
-            .put("] Id\r\n");
-    }
+    out.put("* OK [")
+        .put(user.mailbox_id(folder, salt))
+        .put("] Id\r\n");
     if let Some(cache) = command.cache
         && cache.uid_validity == folder.uid_validity
         && cache.modseq != folder.highest_modseq

@@ -1,16 +1,16 @@
 //! STATUS.
 
-use candor_mail::{Answer, Folder, Operation, Query, Refusal};
+use candor_mail::{Folder, Operation, Query, Refusal};
 
 use crate::imap::Settings;
 use crate::imap::connection::Connection;
 use crate::imap::names::{put_name, stored_name};
-use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::outcome::{Done, Outcome};
 use crate::imap::output::Output;
-use crate::imap::pipeline;
 use crate::imap::syntax::{Name, StatusItem};
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::imap::{descriptions, pipeline};
 use crate::{MailService, Transport};
 
 pub async fn status(
@@ -21,41 +21,22 @@ pub async fn status(
     items: &[StatusItem],
 ) -> Outcome {
     let name = stored_name(&name, &connection.out)?;
-    if needs_salts(user, items) {
-        let query = Operation::Query(Query::FoldersWithSalts { names: vec![name] });
-        let out = &mut connection.out;
-        let mut found = with_salts(user.ask_watching(query, view, out).await?)?;
-        let (folder, salt) = found.pop().ok_or(Refusal::NoSuchFolder)?;
-        put_status(out, user, &connection.settings, (&folder, salt), items);
-        return Ok(Done::Plainly);
-    }
-    let prepared = pipeline::status(connection, user, view.as_deref_mut(), &name).await;
-    let (query, out) = (
-        Operation::Query(Query::Folder { name }),
-        &mut connection.out,
-    );
-    let folder = match prepared {
-        Some(folder) => folder?,
-        None => match user.ask_watching(query, view, out).await? {
-            Answer::Folder(folder) => folder,
-            other => return Err(Failure::unexpected(other)),
-        },
+    let needs_salt = descriptions::needs_salts(items);
+    let prepared = pipeline::status(connection, user, view.as_deref_mut(), &name, needs_salt).await;
+    let out = &mut connection.out;
+    let found = match prepared {
+        Some(found) => found,
+        None => {
+            let query = match needs_salt {
+                true => descriptions::query(vec![name], true),
+                false => Operation::Query(Query::Folder { name }),
+            };
+            descriptions::unpack(user.ask_watching(query, view, out).await?)?.pop()
+        }
     };
-    put_status(out, user, &connection.settings, (&folder, 0), items);
+    let (folder, salt) = found.ok_or(Refusal::NoSuchFolder)?;
+    put_status(out, user, &connection.settings, (&folder, salt), items);
     Ok(Done::Plainly)
-}
-
-pub fn needs_salts(user: &User<impl MailService>, items: &[StatusItem]) -> bool {
-    user.has_folder_salts() && items.iter().any(|it| matches!(it, StatusItem::MailboxId))
-}
-
-/// A salt that was not asked for is zero.
-pub fn with_salts(answer: Answer) -> Result<Vec<(Folder, u64)>, Failure> {
-    match answer {
-        Answer::Folders(folders) => Ok(folders.into_iter().map(|it| (it, 0)).collect()),
-        Answer::FoldersWithSalts(folders, salts) => Ok(folders.into_iter().zip(salts).collect()),
-        other => Err(Failure::unexpected(other)),
-    }
 }
 
 pub fn put_status(

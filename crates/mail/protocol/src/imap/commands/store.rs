@@ -25,13 +25,13 @@ pub async fn store(
     // Then the client may have been given flags that its change has overwritten since.
     let mut has_read_news_first = false;
     let mut is_silent = command.silent;
+    let last_told = selection.view.last_told();
     let (uids, modseq, conflicts, unchanged) = match pipeline::store(selection, &command).await? {
         Some(stored) => {
             is_silent &= !stored.is_overtaken;
             (stored.uids, stored.modseq, UidSet::new(), stored.unchanged)
         }
         None => {
-            let last_told = selection.view.last_told();
             let uids = selection.uids_to_change(&command.target).await?;
             has_read_news_first = progress(selection.view) != (known, was_behind);
             selection.connection.reaches_untold_mail |= uids.max() > Some(last_told)
@@ -70,11 +70,8 @@ pub async fn store(
             }
         }
     };
-    // An expunged message counts as modified, or a client could think that it had won it.
-    let mut failed = &conflicts - selection.view.unnumbered_among(conflicts.clone());
-    if is_conditional && !selection.user.has_checked_changes() {
-        // An older active does not name those. The news that came with its answer does.
-        failed |= &uids & selection.view.expunged();
+    if modseq.is_some() {
+        selection.connection.count_own_change();
     }
     // The news shows only a message's latest change. If another came just before ours, it may be
     // hiding behind ours, and then even a silent STORE has to give the flags.
@@ -114,7 +111,14 @@ pub async fn store(
     }
     let is_whole = uids.is_disjoint(selection.view.expunged());
     if is_conditional {
-        Ok(modified(selection.view, &command.target, failed))
+        // An expunged message counts as modified, or a client could think that it had won it.
+        // The store names those that it was sent, but the change left out those that the view knew of.
+        let left_out = named_expunged(selection.view, &command.target, last_told) - uids;
+        Ok(modified(
+            selection.view,
+            &command.target,
+            conflicts | left_out,
+        ))
     } else if is_whole || command.silent || !command.target.is_by_sequence() {
         Ok(Done::Plainly)
     } else {
@@ -123,7 +127,24 @@ pub async fn store(
     }
 }
 
+/// Those that `target` names by UID or by `$`, and of whose expunge the client has not been told.
+fn named_expunged(view: &View, target: &Target, last_told: u32) -> UidSet {
+    let mut named = match target.is_by_sequence() {
+        true => UidSet::new(),
+        false => target.set.to_bitmap(last_told),
+    };
+    if target.set.has_saved() {
+        named |= &view.saved;
+    }
+    named & view.expunged()
+}
+
+/// Call it once the view has caught up. `failed` has the UIDs that the store left alone, whether or not they exist.
 fn modified(view: &View, target: &Target, mut failed: UidSet) -> Done {
+    // The change also named UIDs that no message has had yet. A view that is behind can't tell which.
+    if !view.is_behind() {
+        failed.remove_range(view.watch().uid_next.0..);
+    }
     if target.is_by_sequence() {
         let numbers = failed.iter().map(|uid| view.sequence_number(Uid(uid)));
         failed = numbers.collect();

@@ -55,7 +55,7 @@ impl<T: Transport> Caller for Connection<T> {
             self.reaches_untold_mail &= asked.elapsed() < SLOW_PROBE_TIME;
             return true;
         }
-        // Half of the line may have gone, so nothing can follow it.
+        // Part of the line may have gone, so nothing can follow it.
         self.is_broken = true;
         false
     }

@@ -25,13 +25,14 @@ pub use statuses::status;
 use stores::Stored;
 pub use stores::store;
 
+use super::outcome::Failure;
 use super::rows::held_bytes;
 use super::view::View;
 use crate::intake::Saved;
 
 #[derive(Default)]
 pub struct Pipeline {
-    /// One for each of the next commands, in order. The session ends if one does not take its part.
+    /// One for each of the next commands, in order.
     parts: VecDeque<Part>,
     /// The view's, when the parts were read.
     read_at: Option<Watch>,
@@ -40,8 +41,8 @@ pub struct Pipeline {
 }
 
 enum Part {
-    /// `None` if there is no such folder.
-    Status(Option<Folder>),
+    /// With its salt. `None` if there is no such folder.
+    Status(Option<(Folder, u64)>),
     Fetch(Vec<Message>),
     Store(Box<Stored>),
     Append(Box<Saved>),
@@ -58,6 +59,24 @@ impl Pipeline {
         self.parts.len()
     }
 
+    /// `answers_left` is from before the command. One that has ended without taking its part must not leave it to the next.
+    pub fn end_command(&mut self, answers_left: usize) -> Result<(), Failure> {
+        if answers_left == 0 || self.parts.len() < answers_left {
+            return Ok(());
+        }
+        match std::mem::take(&mut self.parts).front() {
+            // The run's other commands read for themselves.
+            Some(Part::Status(_) | Part::Fetch(_)) | None => Ok(()),
+            // The change has been made, so no other outcome of the command is true.
+            Some(Part::Store(_) | Part::Append(_) | Part::Copy(_)) => {
+                tracing::error!(
+                    "a pipelined command has not reported the change that was made for it"
+                );
+                Err(Failure::Bye(Failure::IN_DOUBT))
+            }
+        }
+    }
+
     /// Call it between commands. No answer may be older than news that the client has had.
     pub fn drop_stale_reads(&mut self, view: Option<&View>) {
         let is_kept = match self.parts.front() {
@@ -72,7 +91,7 @@ impl Pipeline {
 
     pub fn held_bytes(&self) -> usize {
         let of_part = |part: &Part| match part {
-            Part::Status(folder) => folder.as_ref().map_or(0, |it| it.name.len()),
+            Part::Status(folder) => folder.as_ref().map_or(0, |it| it.0.name.len()),
             Part::Fetch(messages) => messages.iter().map(held_bytes).sum(),
             Part::Append(_) | Part::Copy(_) => 0,
             Part::Store(stored) => stored.unchanged.iter().flatten().map(held_bytes).sum(),
@@ -120,5 +139,26 @@ fn empty_news(news: &Changes, known: ModSeq) -> Changes {
             ..news.watch
         },
         ..*news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_its_command_left_goes_to_no_other() {
+        let holding = |part: fn() -> Part| Pipeline {
+            parts: [part(), part()].into(),
+            ..Pipeline::default()
+        };
+        let mut reads = holding(|| Part::Status(None));
+        assert!(reads.end_command(3).is_ok() && reads.has_next());
+        assert!(reads.end_command(2).is_ok() && !reads.has_next());
+        let mut changes = holding(|| Part::Copy((Answer::Done, None).into()));
+        assert!(matches!(
+            changes.end_command(2),
+            Err(Failure::Bye(Failure::IN_DOUBT))
+        ));
     }
 }

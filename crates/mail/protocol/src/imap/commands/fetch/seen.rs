@@ -15,9 +15,9 @@ pub async fn mark_seen(
 ) -> Result<UidSet, Failure> {
     let unseen = messages.iter().filter(|it| !it.flags.has(Flags::SEEN));
     // Someone may have marked one as unread after this command's client had left.
-    let (uid_next, known) = selection.connection.known_before_command;
-    selection.connection.reaches_untold_mail =
-        (unseen.clone()).any(|it| it.uid < uid_next && it.modseq > known);
+    let connection = &mut *selection.connection;
+    connection.reaches_untold_mail =
+        (unseen.clone()).any(|it| connection.may_have_missed_change(it));
     let uids: UidSet = unseen.map(|message| message.uid.0).collect();
     if !uids.is_empty() {
         let change = Change::Store {
@@ -44,7 +44,12 @@ pub async fn mark_seen(
         {
             return Ok(UidSet::new());
         }
-        stored?;
+        if let Answer::Stored {
+            modseq: Some(_), ..
+        } = stored?
+        {
+            selection.connection.count_own_change();
+        }
         update_flags(selection, messages).await?;
     }
     Ok(uids)

@@ -12,8 +12,9 @@ use std::time::Duration;
 use candor_mail::{Answer, Folder, INBOX, ListedName, MAX_DESCRIBED, Operation, Query};
 use tokio::time::sleep;
 
-use super::status::{needs_salts, put_status, with_salts};
+use super::status::put_status;
 use crate::imap::connection::Connection;
+use crate::imap::descriptions;
 use crate::imap::names::{decoded, put_listed};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
@@ -28,7 +29,6 @@ use pattern::{MAX_PATTERN_BYTES, Patterns};
 /// About ten times what reading it takes, so that an account which lists many names over and over
 /// leaves its database mostly free.
 const REST_FOR_A_NAME: Duration = Duration::from_micros(2);
-const SUBSCRIBED_QUERY_LEVEL: u64 = 4;
 
 pub async fn list(
     connection: &mut Connection<impl Transport>,
@@ -81,9 +81,7 @@ async fn names(
         })
     };
     let first = match command.form {
-        ListForm::Lsub if user.service.level() >= SUBSCRIBED_QUERY_LEVEL => {
-            Operation::Query(Query::Subscribed)
-        }
+        ListForm::Lsub => Operation::Query(Query::Subscribed),
         _ => query(false),
     };
     match user.ask_watching(first, view, out).await? {
@@ -177,9 +175,6 @@ async fn describe(
     names: Vec<String>,
     items: &[StatusItem],
 ) -> Result<Vec<(Folder, u64)>, Failure> {
-    let query = match needs_salts(user, items) {
-        true => Query::FoldersWithSalts { names },
-        false => Query::Folders { names },
-    };
-    with_salts(user.ask(Operation::Query(query)).await?)
+    let query = descriptions::query(names, descriptions::needs_salts(items));
+    descriptions::unpack(user.ask(query).await?)
 }
