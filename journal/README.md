@@ -33,6 +33,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Storms](storms.md) | Readers first, and the rest paced |
 | [Late reads](hedged-reads.md) | A peer is asked too |
 | [The archive's layout](archive.md) | An index for each range of pages, shared between sets |
+| [What an archive's answers prove](unreadable-objects.md) | An object is unreadable only while others can be read |
 | [The map in chunks](map-chunks.md) | Runs, with a digest and a newest position for each chunk |
 | [Several disks](several-disks.md) | One volume for each. A copy that changes disks is a replaced disk |
 | [Restoring a fleet](restoring-a-fleet.md) | A database's first node reads it once, and writes all three copies |

@@ -403,3 +403,4 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | change | why |
 |---|---|
 | `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. **Nobody else has checked this** |
+| `a_write_that_goes_under_the_bare_mount_point_fails` tries the bare mount point once, and no longer twice | The second round met the stray files of the first. No write leaves any now, and the test asserts that. **Not yet checked by someone else** |

@@ -10,6 +10,19 @@
 
 With that alone, hundreds of short unmounts still made a node write labels and a description under the mount point, since it took them for lost. It now calls those missing only between two sightings of a label. No test shows that race.
 
-**Cost.** One more look at the folder for each write. Not timed. The stray object stays under the mount point. If a whole older copy of the archive lies there, a write in that moment is still not noticed.
+That left a hole: if a whole older copy of the archive lay under the mount point, it had a label too, and the write counted.
 
-**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`.
+**Second fix, which replaces the look after the write.** A write opens the folder once, checks what it has opened, and writes through that descriptor with `openat` and `renameat`. An unmount can no longer redirect it.
+The folder must have a label or description, this node's last marks, and the last object that this process added. The last is not asked of the very folder (device and inode) to which it was added, where it may have been pruned.
+
+| option | why not |
+|---|---|
+| Only the last object, as first proposed | A process that has just started has none, and an idle one only overwrites. A legitimate deletion would also stop all writes |
+| Only the marks | They are saved every 3 s, so a copy made since passes |
+| The library's own writes, under `/proc/self/fd/N` | A write that has timed out goes on in its thread after the descriptor is closed, and the number may by then name another folder |
+
+**What remains.** A copy that has every byte of the archive is the archive, as far as any check can tell. The gap is found by the next flush or hourly round.
+
+**Cost.** One small read and three looks for each write. Not timed.
+
+**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`.

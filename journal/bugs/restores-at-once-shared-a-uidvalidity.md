@@ -23,7 +23,11 @@ If another cluster has the step, the restore waits for the next. A step is reser
 That ended the clash. But the tester of the fix showed that for a minute after any restore, another from a read-only copy of the archive, or a forcing of the source, showed a lower UIDVALIDITY.
 That window is eight times as long as the old one, so the change was taken back. Waiting for the clock to catch up would add a minute to every restore.
 
-**Test.** `a_restore_that_cannot_write_shares_no_step_with_one_that_can` is expected to fail.
+**Fix.** Only even steps are reserved, and a restore that cannot write takes an odd one. Each rounds its clock's step up, and before it ends it waits until the clock has passed that step.
+The wait is up to 16 s, and by arithmetic 8 s on average, where it was up to 8 s and 4 s on average. Rounding down would need the same wait, and could put a restore below a forcing just before it.
+Waiting for the right step before taking it would stall every database of a restore for half of the time.
+
+**Tests.** `a_restore_that_cannot_write_shares_no_step_with_one_that_can`, `a_restore_ends_only_when_the_clock_has_passed_its_step`.
 
 ## What cannot be fixed
 
@@ -32,7 +36,6 @@ Two restores of which neither can write, or which read two copies of an archive,
 | option | why not |
 |---|---|
 | Refuse unless the step is reserved | The help of 658b3b48 says of the archive "It is only read", so restores with read-only credentials must keep working. It would stop every such restore, in an emergency, for a clash that needs two within 8 seconds. Two writable copies would still clash |
-| Even steps for writers, and odd ones for the others | Two that cannot write still clash, and every restore would wait twice as long at its end |
 | A lock on the machine | Restores that serve clients run on different machines |
 
-These three were reasoned, and only the attempt above was built. The restore goes on, and says so if its write failed. Earlier releases reserve nothing.
+These two were reasoned, and not built. The restore goes on, and says so if its write failed. Earlier releases reserve nothing.

@@ -11,9 +11,7 @@ use candor_cluster::{Safeguard, Safeguards};
 use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, number_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
-use candor_host::{
-    NewCopies, NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, await_next_lift_step,
-};
+use candor_host::{NewCopies, NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL};
 use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_process::files::FolderLock;
 use candor_process::say;
@@ -86,7 +84,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     _ = std::fs::remove_dir_all(&unfinished);
     let identity = restore(&history, &options, &unfinished).await;
     let identity = identity.inspect_err(|_| _ = std::fs::remove_dir_all(&unfinished))?;
-    await_next_lift_step().await;
+    history.await_later_step().await;
     for entry in std::fs::read_dir(&unfinished)? {
         let entry = entry?;
         std::fs::rename(entry.path(), dir.join(entry.file_name()))?;

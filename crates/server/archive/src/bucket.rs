@@ -2,14 +2,13 @@
 
 mod anchors;
 mod creating;
-mod landing;
 mod leftovers;
+mod open_folder;
+mod reading;
 mod s3;
+mod scope;
 mod slow_links;
 
-use std::io::{Read, Seek, SeekFrom};
-use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,21 +19,21 @@ use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{
-    GetOptions, GetRange, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
-};
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Flaw, Result, UnixMs};
 use anchors::is_missing;
-use landing::Landmarks;
+pub(crate) use open_folder::{FolderId, OpenFolder};
+use reading::Unreadable;
+use scope::WriteMode;
+pub(crate) use scope::{FolderCheck, Scope};
 use slow_links::Link;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The uploader and repair have loops of their own around these.
 const S3_RETRIES: usize = 2;
-/// Several times the largest that is written: the manifest of a database of 2 TB.
-const MAX_OBJECT_BYTES: u64 = 64 << 20;
+const NO_ANSWER: &str = "it does not answer";
 
 const NAMES_A_PAGE: usize = 1000;
 
@@ -60,17 +59,22 @@ pub struct Bucket {
     url: Arc<str>,
     store: Arc<dyn ObjectStore>,
     large_uploads: Arc<dyn ObjectStore>,
+    /// It soon gives up, even if `store` backs off.
+    hasty: Arc<dyn ObjectStore>,
+    backs_off: bool,
     link: Arc<Link>,
+    unreadable: Arc<Unreadable>,
     folder: Option<Arc<PathBuf>>,
     counters: Arc<Counters>,
     /// See [`Self::anchored_by`].
     anchors: Arc<[String]>,
-    landmarks: Option<Arc<Landmarks>>,
+    scope: Option<Arc<Scope>>,
 }
 
 /// What lies directly under a prefix, by the last part of each name.
 #[derive(Default)]
 pub(crate) struct Listing {
+    /// They may be empty: see [`Bucket::is_in_use`].
     pub folders: Vec<String>,
     pub objects: Vec<(String, u64)>,
 }
@@ -83,7 +87,11 @@ impl Bucket {
 
     /// For long work that a failure would undo: it backs off for as long as a request may take.
     pub fn open_with_backoff(url: &str) -> Result<Self> {
-        Self::open_with_retries(url, usize::MAX)
+        Ok(Self {
+            hasty: Self::open(url)?.store,
+            backs_off: true,
+            ..Self::open_with_retries(url, usize::MAX)?
+        })
     }
 
     fn open_with_retries(url: &str, max_retries: usize) -> Result<Self> {
@@ -122,12 +130,15 @@ impl Bucket {
         Self {
             url: url.into(),
             large_uploads: store.clone(),
+            hasty: store.clone(),
+            backs_off: false,
             link: Arc::default(),
+            unreadable: Arc::default(),
             store,
             folder: folder.map(Arc::new),
             counters: Arc::default(),
             anchors: Arc::default(),
-            landmarks: None,
+            scope: None,
         }
     }
 
@@ -176,7 +187,7 @@ impl Bucket {
             }
         };
         let outcome = tokio::time::timeout(limit, attempt).await;
-        let outcome = outcome.unwrap_or_else(|_| Err("it does not answer".to_owned()));
+        let outcome = outcome.unwrap_or_else(|_| Err(NO_ANSWER.to_owned()));
         (outcome.inspect(|_| self.link.note_answer())).map_err(|cause| self.failure(cause))
     }
 
@@ -188,25 +199,33 @@ impl Bucket {
 
     /// The caller reads it back.
     pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, length) = (Path::from(name), bytes.len() as u64);
-        let put = self.upload(&path, bytes);
+        self.write_as(name, bytes, WriteMode::Replace).await
+    }
+
+    async fn write_as(&self, name: &str, bytes: Bytes, mode: WriteMode) -> Result<()> {
+        let length = bytes.len() as u64;
+        let put = async |store: &dyn ObjectStore| match self.folder.clone() {
+            Some(folder) => {
+                let written = self.write_file(folder, name, bytes, mode).await;
+                written.map_err(|error| object_store::Error::Generic {
+                    store: "folder",
+                    source: format!("writing {name}: {error}").into(),
+                })
+            }
+            None => store.put(&name.into(), bytes.into()).await.map(drop),
+        };
+        let put = self.upload(length, put(self.store_for(length)));
         (put.await?).ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
         (self.counters.bytes_written).fetch_add(length, Ordering::Relaxed);
-        self.check_landing(name).await
+        Ok(())
     }
 
     /// [`Self::put`] for an object that changes every few seconds. In a folder it is written in
     /// place, so that no file comes and goes under a program that copies the folder.
     pub(crate) async fn overwrite(&self, name: &str, bytes: Bytes) -> Result<()> {
-        if let Some(path) = self.folder.as_ref().map(|folder| folder.join(name)) {
-            let content = bytes.clone();
-            let write = move || write_in_place(&path, &content).unwrap_or(false);
-            let written = async { Ok(tokio::task::spawn_blocking(write).await.is_ok_and(|it| it)) };
-            if self.request(written).await? == Some(true)
-                && self.check_landing(name).await.is_ok()
-                && self.get(name).await? == bytes
-            {
-                (self.counters.bytes_written).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        if self.is_folder() {
+            (self.write_as(name, bytes.clone(), WriteMode::InPlaceIfPossible)).await?;
+            if crate::error::damage(self.get(name).await)?.is_ok_and(|it| it == bytes) {
                 return Ok(());
             }
         }
@@ -238,58 +257,6 @@ impl Bucket {
         Err(flaw.of(name).into())
     }
 
-    pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
-        self.read(name, None).await
-    }
-
-    /// Without a length, to the end. The object may turn out to have fewer bytes.
-    pub(crate) async fn get_part(&self, name: &str, at: u64, length: Option<u64>) -> Result<Bytes> {
-        let range = length.map_or(GetRange::Offset(at), |it| GetRange::Bounded(at..at + it));
-        let read = self.read(name, Some(range)).await;
-        // A range beyond the end fails like any other request.
-        if let Err(ArchiveError::Unavailable { .. }) = read
-            && let Some(found) = self.request(self.store.head(&name.into())).await?
-            && found.size < at + length.unwrap_or(1)
-        {
-            return Err(Flaw::CutShort.of(name).into());
-        }
-        read
-    }
-
-    async fn read(&self, name: &str, range: Option<GetRange>) -> Result<Bytes> {
-        self.while_there(is_missing, || self.read_once(name, range.clone()))
-            .await
-    }
-
-    async fn read_once(&self, name: &str, range: Option<GetRange>) -> Result<Bytes> {
-        let options = GetOptions {
-            range,
-            ..GetOptions::default()
-        };
-        let found = self
-            .request(self.store.get_opts(&name.into(), options))
-            .await?;
-        let GetResult { range, payload, .. } = found.ok_or_else(|| Flaw::Missing.of(name))?;
-        if range.end.saturating_sub(range.start) > MAX_OBJECT_BYTES {
-            return Err(Flaw::Altered.of(name).into());
-        }
-        let bytes = match payload {
-            GetResultPayload::File(file, _) => {
-                let read = tokio::task::spawn_blocking(move || read_up_to(file, range));
-                self.await_bytes(async { read.await? }).await?
-            }
-            GetResultPayload::Stream(mut body) => {
-                let mut pieces = Vec::new();
-                while let Some(piece) = self.await_bytes(body.try_next()).await? {
-                    pieces.push(piece);
-                }
-                pieces.concat().into()
-            }
-        };
-        (self.counters.bytes_read).fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        Ok(bytes)
-    }
-
     /// Fails unless it can be listed. It writes nothing.
     pub async fn check(&self) -> Result<()> {
         let found = self.request(self.store.list_with_delimiter(None)).await?;
@@ -316,6 +283,36 @@ impl Bucket {
             folders: found.common_prefixes.iter().filter_map(last).collect(),
             objects: (objects.filter_map(|it| Some((last(&it.location)?, it.size)))).collect(),
         })
+    }
+
+    /// Whether a folder that a listing has shown stands for objects. A bucket with versioning may list
+    /// an empty one for good. On a file system we remove those that we empty, so one that stays has lost its files.
+    pub(crate) async fn is_in_use(&self, folder: &str) -> Result<bool> {
+        if self.is_folder() {
+            return Ok(true);
+        }
+        let listing = self.list(folder).await?;
+        if !listing.objects.is_empty() {
+            return Ok(true);
+        }
+        // The last ones by name are the newest, and the likeliest to have objects.
+        for inner in listing.folders.iter().rev() {
+            if Box::pin(self.is_in_use(&format!("{folder}/{inner}"))).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The folders under a prefix that are in use. It takes a few requests for each.
+    pub(crate) async fn folders_in_use(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut in_use = Vec::new();
+        for folder in self.list(prefix).await?.folders {
+            if self.is_in_use(&format!("{prefix}/{folder}")).await? {
+                in_use.push(folder);
+            }
+        }
+        Ok(in_use)
     }
 
     /// Like [`Self::list`], for a prefix that has no folders, and may have very many objects.
@@ -387,26 +384,6 @@ impl Bucket {
         let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))
     }
-}
-
-/// A file that is written in place may have become shorter since it was opened.
-fn read_up_to(mut file: std::fs::File, range: Range<u64>) -> std::io::Result<Bytes> {
-    let length = range.end.saturating_sub(range.start);
-    let mut bytes = Vec::with_capacity(length as usize);
-    file.seek(SeekFrom::Start(range.start))?;
-    file.take(length).read_to_end(&mut bytes)?;
-    Ok(bytes.into())
-}
-
-/// False if the file has another name too, as in a backup by hard links.
-fn write_in_place(path: &std::path::Path, content: &[u8]) -> std::io::Result<bool> {
-    let file = std::fs::OpenOptions::new().write(true).open(path)?;
-    if file.metadata()?.nlink() != 1 {
-        return Ok(false);
-    }
-    file.write_all_at(content, 0)?;
-    file.set_len(content.len() as u64)?;
-    file.sync_data().map(|()| true)
 }
 
 #[cfg(test)]

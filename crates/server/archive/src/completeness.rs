@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::error::damage;
 use crate::format::note;
+use crate::history::Shared;
 use crate::timeline::REQUESTS_IN_FLIGHT;
 use crate::{Damaged, Flaw, History, Result, UnixMs};
 
@@ -66,8 +67,38 @@ type ReadMarks = std::result::Result<NodeMarks, Damaged>;
 
 impl Saved {
     /// What was saved under another id of the archive is from before this one.
-    fn is_after(self, found: Self) -> bool {
+    pub(crate) fn is_after(self, found: Self) -> bool {
         self.archive != found.archive || self.serial > found.serial
+    }
+}
+
+/// Whether an archive with these two objects of a node is from before that write. One object cannot
+/// show it: a request that was given up may be carried out after later ones, and puts that object back.
+pub(crate) fn lacks_write(
+    saved: Saved,
+    in_marks: Option<Saved>,
+    repeated: std::result::Result<Saved, Flaw>,
+) -> bool {
+    in_marks.is_none_or(|it| saved.is_after(it))
+        && match repeated {
+            Ok(repeated) => saved.is_after(repeated),
+            // A copy from before this node's first marks has neither object.
+            Err(flaw) => in_marks.is_some() || flaw == Flaw::Missing,
+        }
+}
+
+pub(crate) fn marks_object(history: &str, node: u32) -> String {
+    format!("{history}/marks/{node}")
+}
+
+/// Repeats the [`Saved`] of the node's marks.
+pub(crate) fn serial_object(history: &str, node: u32) -> String {
+    format!("{history}/serials/{node}")
+}
+
+impl Shared {
+    pub fn own_node(&self) -> u32 {
+        self.node.get().map_or(0, |it| it.0)
     }
 }
 
@@ -112,20 +143,15 @@ impl History {
     }
 
     fn marks_object(&self, node: u32) -> String {
-        format!("{}/marks/{node}", self.description().name())
-    }
-
-    fn own_node(&self) -> u32 {
-        self.0.node.get().map_or(0, |it| it.0)
+        marks_object(&self.description().name(), node)
     }
 
     fn own_marks_object(&self) -> String {
-        self.marks_object(self.own_node())
+        self.marks_object(self.0.own_node())
     }
 
-    /// Repeats the [`Saved`] of this node's marks.
     fn own_serial_object(&self) -> String {
-        format!("{}/serials/{}", self.description().name(), self.own_node())
+        serial_object(&self.description().name(), self.0.own_node())
     }
 
     pub(crate) fn place(&self) -> &str {
@@ -136,8 +162,7 @@ impl History {
         Ok(self.marks_in(self.own_marks_object()).await?.ok())
     }
 
-    /// Whether the archive is from before that write. One object cannot show it: a request that
-    /// was given up may be carried out after later ones, and puts that object back.
+    /// Whether the archive is from before that write.
     pub(crate) async fn predates(
         &self,
         saved: Option<Saved>,
@@ -147,11 +172,9 @@ impl History {
         else {
             return Ok(false);
         };
-        Ok(match damage(self.note(&self.own_serial_object()).await)? {
-            Ok(repeated) => saved.is_after(repeated),
-            // A copy from before this node's first marks has neither object.
-            Err(damaged) => own.is_some() || damaged.flaw == Flaw::Missing,
-        })
+        let repeated = damage(self.note(&self.own_serial_object()).await)?;
+        let in_marks = own.map(|it| it.saved);
+        Ok(lacks_write(saved, in_marks, repeated.map_err(|it| it.flaw)))
     }
 
     /// Adds to this node's marks, unless the archive no longer has the id for which they were made.

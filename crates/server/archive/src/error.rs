@@ -17,6 +17,9 @@ pub enum Flaw {
     /// It is authentic, so a program has made a mistake, or a cluster was cloned.
     #[error("does not hold what its name or the index says")]
     Inconsistent,
+    /// The store may get it back, so this never proves that a page is lost.
+    #[error("cannot be read, though other objects can")]
+    Unreadable,
 }
 
 /// An object that cannot be used.

@@ -3,23 +3,25 @@
 //! the two share an archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use candor_disk::DatabaseId;
 use candor_store::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::bucket::Scope;
+use crate::catalogue::Catalogue;
 use crate::completeness::TailEnds;
 use crate::error::damage;
-use crate::format::Refusal;
 use crate::label::label_objects;
+use crate::own_folder::LastAdded;
 use crate::read::{Caches, Reserver, RestoreBounds, Served, When};
 use crate::{
     ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
 };
 
-const HISTORIES: &str = "histories";
+pub(crate) const HISTORIES: &str = "histories";
 /// Each reads a whole database at worst, so a node does few at a time.
 const MAX_PAGE_SETS: usize = 2;
 const MAX_SCRUBS: usize = 1;
@@ -50,26 +52,15 @@ pub(crate) struct Shared {
     pub saved: watch::Sender<Option<Saved>>,
     /// What this process has uploaded, by the archive's id.
     pub tails: Mutex<BTreeMap<u64, TailEnds>>,
+    pub last_added: Mutex<Option<LastAdded>>,
     pub saving_marks: tokio::sync::Mutex<()>,
     pub watched: tokio::sync::Mutex<Option<crate::twins::Watched>>,
 }
 
-/// What the `histories` folder holds.
-#[derive(Default)]
-struct Catalogue {
-    /// With the time at which each began, oldest first.
-    open: Vec<(UnixMs, Description)>,
-    /// By name.
-    refused: Vec<(String, ArchiveError)>,
-}
-
-impl History {
-    /// Makes no request.
-    pub fn new(bucket: Bucket, key: Key, description: Description) -> Self {
-        let name = description.name();
-        let landmarks = [description_objects(&name), label_objects(&name)].concat();
-        Self(Arc::new(Shared {
-            bucket: bucket.with_landmarks(format!("{name}/"), landmarks),
+impl Shared {
+    fn new(bucket: Bucket, key: Key, description: Description) -> Self {
+        Self {
+            bucket,
             description,
             key,
             caches: Caches::default(),
@@ -84,8 +75,25 @@ impl History {
             node: OnceLock::new(),
             saved: watch::Sender::default(),
             tails: Mutex::default(),
+            last_added: Mutex::default(),
             saving_marks: Default::default(),
             watched: Default::default(),
+        }
+    }
+}
+
+impl History {
+    /// Makes no request.
+    pub fn new(bucket: Bucket, key: Key, description: Description) -> Self {
+        let name = description.name();
+        let landmarks = [description_objects(&name), label_objects(&name)].concat();
+        Self(Arc::new_cyclic(|shared: &Weak<Shared>| {
+            let scope = Scope {
+                prefix: format!("{name}/"),
+                landmarks,
+                check: shared.clone(),
+            };
+            Shared::new(bucket.with_scope(Some(scope)), key, description)
         }))
     }
 
@@ -158,11 +166,13 @@ impl History {
     }
 
     pub(crate) fn anchored_by(&self, anchors: &[String]) -> Self {
-        Self::new(
-            self.bucket().anchored_by(anchors),
-            self.0.key.clone(),
-            self.description().clone(),
-        )
+        self.through(self.bucket().anchored_by(anchors))
+    }
+
+    /// The same history through another client, with empty caches.
+    pub(crate) fn through(&self, bucket: Bucket) -> Self {
+        let (key, description) = (self.0.key.clone(), self.description().clone());
+        Self(Arc::new(Shared::new(bucket, key, description)))
     }
 
     pub fn description(&self) -> &Description {
@@ -309,14 +319,27 @@ impl History {
     }
 
     async fn databases_of(&self, history: &str) -> Result<u32> {
+        let at_first = self.description().databases;
         let folders = self.bucket().list(history).await?.folders;
         let numbers = (folders.iter()).filter_map(|it| it.strip_prefix("db")?.parse::<u16>().ok());
-        Ok((numbers.map(|it| u32::from(it) + 1)).fold(self.description().databases, u32::max))
+        let added = numbers.map(u32::from).filter(|&it| it >= at_first);
+        for number in BTreeSet::from_iter(added).into_iter().rev() {
+            if (self.bucket().is_in_use(&format!("{history}/db{number}"))).await? {
+                return Ok(number + 1);
+            }
+        }
+        Ok(at_first)
     }
 
     /// Newest first.
     pub async fn timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
         timelines(self.bucket(), &self.description().name(), database).await
+    }
+
+    /// The same, with fewer requests, for a caller to whom an empty one does no harm.
+    pub(crate) async fn listed_timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
+        let folder = format!("{}/db{database}", self.description().name());
+        Ok(newest_first(&self.bucket().list(&folder).await?.folders))
     }
 
     /// The newest timeline that any history has of this database.
@@ -357,7 +380,7 @@ fn introduce((began, description): &(UnixMs, Description)) -> String {
 }
 
 /// Whatever else lies in the archive, such as `lost+found`, is not ours to read.
-fn is_id(name: &str) -> bool {
+pub(crate) fn is_id(name: &str) -> bool {
     hex::decode(name).is_ok_and(|id| id.len() == 16)
 }
 
@@ -370,70 +393,12 @@ pub(crate) fn description_objects(history: &str) -> [String; 2] {
 }
 
 async fn timelines(bucket: &Bucket, history: &str, database: DatabaseId) -> Result<Vec<Epoch>> {
-    let folders = bucket
-        .list(&format!("{history}/db{database}"))
-        .await?
-        .folders;
-    let mut timelines = Vec::from_iter(folders.iter().filter_map(|it| it.parse().ok()).map(Epoch));
-    timelines.sort_unstable_by(|one, other| other.cmp(one));
-    Ok(timelines)
+    let folders = (bucket.folders_in_use(&format!("{history}/db{database}"))).await?;
+    Ok(newest_first(&folders))
 }
 
-impl Catalogue {
-    async fn read(bucket: &Bucket, key: &Key) -> Result<Self> {
-        let mut catalogue = Self::default();
-        let names = bucket.list(HISTORIES).await?.objects.into_iter();
-        let mut names = Vec::from_iter(names.map(|(name, _)| name).filter(|it| is_id(it)));
-        // A history whose description has gone must not be passed over in silence.
-        names.extend(
-            bucket
-                .list("")
-                .await?
-                .folders
-                .into_iter()
-                .filter(|it| is_id(it)),
-        );
-        names.sort();
-        names.dedup();
-        for name in names {
-            match Self::one(bucket, key, &name).await {
-                Ok((description, began)) => catalogue.open.push((began, description)),
-                Err(error @ ArchiveError::Unavailable { .. }) => return Err(error),
-                Err(error) => catalogue.refused.push((name, error)),
-            }
-        }
-        catalogue.open.sort_by_key(|(began, _)| *began);
-        Ok(catalogue)
-    }
-
-    async fn one(bucket: &Bucket, key: &Key, name: &str) -> Result<(Description, UnixMs)> {
-        let [first, second] = description_objects(name);
-        match Self::copy(bucket, key, name, &first).await {
-            Err(error @ ArchiveError::Damaged(_)) => {
-                damage(Self::copy(bucket, key, name, &second).await)?.map_err(|_| error)
-            }
-            Err(error) => (Self::copy(bucket, key, name, &second).await).map_err(|_| error),
-            described => described,
-        }
-    }
-
-    async fn copy(
-        bucket: &Bucket,
-        key: &Key,
-        name: &str,
-        object: &str,
-    ) -> Result<(Description, UnixMs)> {
-        let (decoded, url) = (
-            Description::decode(&bucket.get(object).await?, name, key),
-            bucket.url(),
-        );
-        decoded.map_err(|refusal| match refusal {
-            Refusal::Flawed(flaw) => flaw.of(object).into(),
-            Refusal::Format(found) => ArchiveError::Format { url, found },
-            Refusal::OtherKey { is_encrypted: true } if *key == Key::NONE => {
-                ArchiveError::NeedsKey(url)
-            }
-            Refusal::OtherKey { .. } => ArchiveError::WrongKey(url),
-        })
-    }
+fn newest_first(folders: &[String]) -> Vec<Epoch> {
+    let mut timelines = Vec::from_iter(folders.iter().filter_map(|it| it.parse().ok()).map(Epoch));
+    timelines.sort_unstable_by(|one, other| other.cmp(one));
+    timelines
 }

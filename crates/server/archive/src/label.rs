@@ -263,10 +263,12 @@ impl History {
 
     /// Call it once the coordinator has the label. Doing it twice is harmless.
     pub async fn write_label(&self, label: Label) -> Result<()> {
-        self.describe().await?;
+        // The operator has said that whatever is there now is the archive.
+        let archive = self.through(self.bucket().with_scope(None));
+        archive.describe().await?;
         let stored = self.to_store(label);
         for object in self.label_objects() {
-            self.put_label(&object, stored).await?;
+            archive.put_label(&object, stored).await?;
         }
         Ok(())
     }

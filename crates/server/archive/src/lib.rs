@@ -10,12 +10,14 @@
 //! | `read` | Finds one page, or makes a whole copy |
 
 mod bucket;
+mod catalogue;
 mod completeness;
 mod credentials;
 mod error;
 mod format;
 mod history;
 mod label;
+mod own_folder;
 mod read;
 mod remnants;
 mod rules;

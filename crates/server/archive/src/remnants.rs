@@ -79,8 +79,9 @@ impl History {
         let (inside, outside) = (descriptions.into_iter()).partition(|it| it.starts_with(name));
         self.delete_all(inside).await?;
         bucket.tidy_all(&place.folder).await;
-        let left = bucket.list(&place.folder).await?;
-        if !(left.folders.is_empty() && left.objects.is_empty()) {
+        if !(bucket.folders_in_use(&place.folder).await?.is_empty()
+            && bucket.list(&place.folder).await?.objects.is_empty())
+        {
             return Err(ArchiveError::Stalled(
                 "some of it is still there. Run this again".into(),
             ));
@@ -128,8 +129,11 @@ impl History {
             name,
             is_history: true,
         }));
-        let aside = archive.bucket().list(&format!("{own}/{SET_ASIDE}")).await?;
-        places.extend(aside.folders.iter().map(|it| Place {
+        let aside = (archive
+            .bucket()
+            .folders_in_use(&format!("{own}/{SET_ASIDE}")))
+        .await?;
+        places.extend(aside.iter().map(|it| Place {
             name: format!("{SET_ASIDE}/{it}"),
             folder: format!("{own}/{SET_ASIDE}/{it}"),
             is_history: false,

@@ -54,7 +54,7 @@ pub use keeper::Keeper;
 pub use node_report::{CopyReport, NodeReport};
 pub use push::Lookout;
 pub use reach::Reach;
-pub use restoring::{NewCopies, RestoreSource, await_next_lift_step};
+pub use restoring::{NewCopies, RestoreSource};
 pub use router::Caller;
 pub use safeguards::{NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, UndoneOrders};
 pub use set_aside::lacks_page;

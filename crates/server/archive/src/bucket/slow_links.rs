@@ -3,14 +3,12 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use bytes::Bytes;
-use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutResult};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::{Bucket, REQUEST_TIMEOUT};
+use super::{Bucket, NO_ANSWER, REQUEST_TIMEOUT};
 use crate::Result;
 use crate::rules::BACKLOG_BYTES;
 
@@ -52,17 +50,27 @@ impl Bucket {
             && !*self.link.has_timed_out.lock()
     }
 
-    pub(super) async fn upload(&self, path: &Path, bytes: Bytes) -> Result<Option<PutResult>> {
-        let length = bytes.len() as u64;
+    pub(super) fn store_for(&self, upload_bytes: u64) -> &dyn ObjectStore {
+        match upload_bytes < LARGE_UPLOAD_BYTES {
+            true => &*self.store,
+            false => &*self.large_uploads,
+        }
+    }
+
+    pub(super) async fn upload(
+        &self,
+        length: u64,
+        put: impl Future<Output = object_store::Result<()>>,
+    ) -> Result<Option<()>> {
         if length < LARGE_UPLOAD_BYTES {
-            return self.request(self.store.put(path, bytes.into())).await;
+            return self.request(put).await;
         }
         let _turn = match length >= BACKLOG_BYTES {
             true => Some(self.link.backlog_uploads.acquire().await),
             false => None,
         };
         let limit = REQUEST_TIMEOUT + Duration::from_secs(length / MIN_UPLOAD_BYTES_A_SECOND);
-        let (began, put) = (Instant::now(), self.large_uploads.put(path, bytes.into()));
+        let began = Instant::now();
         let outcome = self.request_within(limit, put).await;
         *self.link.has_timed_out.lock() = outcome.is_err() && began.elapsed() >= ANSWER_LIFETIME;
         outcome
@@ -75,7 +83,7 @@ impl Bucket {
     ) -> Result<T> {
         match timeout(REQUEST_TIMEOUT, piece).await {
             Ok(piece) => piece.map_err(|error| self.failure(error.to_string())),
-            Err(_) => Err(self.failure("it does not answer".to_owned())),
+            Err(_) => Err(self.failure(NO_ANSWER.to_owned())),
         }
     }
 }

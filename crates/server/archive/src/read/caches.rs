@@ -85,7 +85,7 @@ impl History {
 
     pub(super) async fn recent_timelines(&self, database: DatabaseId) -> Result<Arc<Vec<Epoch>>> {
         let caches = &self.0.caches;
-        let list = async { self.timelines(database).await.map(Arc::new) };
+        let list = async { self.listed_timelines(database).await.map(Arc::new) };
         (caches
             .timelines
             .get_or_insert_async(&(database, caches.period()), list))

@@ -77,9 +77,12 @@ impl History {
         wanted: &[(PageId, Lsn)],
         own: Option<OwnLog<'_>>,
     ) -> Result<(BTreeMap<PageId, VerifiedPage>, bool)> {
+        let unreadable_before = self.bucket().unreadable_reads();
         let search = self.search(database, identity, wanted, own);
         let (is_same, (found, is_cut_short)) = try_join(self.check_recent_owner(), search).await?;
-        Ok((found, is_same && !is_cut_short))
+        // The store may get an unreadable object back, and the page with it.
+        let has_read_all = self.bucket().unreadable_reads() == unreadable_before;
+        Ok((found, is_same && !is_cut_short && has_read_all))
     }
 
     /// For each page, the image of that version, or else the newest older one that was found. A

@@ -1,7 +1,11 @@
 //! Two restores give out the same UIDs, so their UIDVALIDITYs must differ. Those follow the epoch of
 //! the new timeline in steps. A restore takes a step by creating an object that names its cluster.
+//!
+//! One that cannot write leaves no trace for the others to find. So it takes an odd step, and only even
+//! steps are reserved.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +27,25 @@ pub(crate) struct Reserver {
     last_of_others: OnceCell<Option<u32>>,
     cluster_id: [u8; 16],
     step_seconds: u32,
+    /// From this time on, the clock gives a higher step than any that this restore has taken.
+    passed_at_ms: AtomicU64,
+}
+
+impl Reserver {
+    /// The same moment in the first step from this one on that is even, or else odd.
+    fn with_parity(&self, epoch: Epoch, is_even: bool) -> Epoch {
+        match (epoch.0 / self.step_seconds).is_multiple_of(2) == is_even {
+            true => epoch,
+            false => Epoch(epoch.0.saturating_add(self.step_seconds)),
+        }
+    }
+
+    /// When the clock leaves the step of `epoch`, if it gave `by_clock` at the time `now`.
+    fn end_of_step(&self, epoch: Epoch, by_clock: Epoch, now: UnixMs) -> UnixMs {
+        let step_ms = u64::from(self.step_seconds) * 1000;
+        let ahead = u64::from((epoch.0 - by_clock.0) / self.step_seconds);
+        UnixMs((now.0 / step_ms + ahead + 1) * step_ms)
+    }
 }
 
 impl History {
@@ -33,7 +56,19 @@ impl History {
             last_of_others: OnceCell::new(),
             cluster_id,
             step_seconds,
+            passed_at_ms: AtomicU64::new(0),
         });
+    }
+
+    /// The next restore takes its UIDVALIDITYs from the clock, and they must be higher. So call this
+    /// before a restore ends. It takes two steps at most.
+    pub async fn await_later_step(&self) {
+        if let Some(reserver) = self.0.reserver.get() {
+            let passed_at = UnixMs(reserver.passed_at_ms.load(Ordering::Relaxed));
+            // A clock that was set back must not hold the restore up.
+            let longest = Duration::from_secs(2 * u64::from(reserver.step_seconds));
+            tokio::time::sleep(passed_at.since(UnixMs::now()).min(longest)).await;
+        }
     }
 
     /// When the restore that made this cluster began, by the archive's clock, if it could write there.
@@ -75,36 +110,39 @@ impl History {
         let Some(reserver) = self.0.reserver.get() else {
             return (epoch, None);
         };
-        let own = Bytes::from(hex::encode(reserver.cluster_id));
+        let (own, now) = (Bytes::from(hex::encode(reserver.cluster_id)), UnixMs::now());
         let step = epoch.0 / reserver.step_seconds;
         let last = reserver
             .last_of_others
             .get_or_try_init(|| self.last_step_of_others(&own, step));
-        match last.await {
-            Ok(None) => {}
-            Ok(Some(last)) => {
-                // In whole distances, so that the clock still tells apart two restores that cannot write.
-                let lack = (last + STEPS_BETWEEN_RESTORES).saturating_sub(step);
-                let steps = lack.next_multiple_of(STEPS_BETWEEN_RESTORES);
-                epoch.0 = epoch.0.saturating_add(steps * reserver.step_seconds);
-            }
-            Err(error) => return (epoch, Some(error.to_string())),
+        let last = last.await;
+        if let Ok(Some(last)) = last {
+            // In whole distances, so that the clock still tells apart two restores that cannot write.
+            let lack = (last + STEPS_BETWEEN_RESTORES).saturating_sub(step);
+            let steps = lack.next_multiple_of(STEPS_BETWEEN_RESTORES);
+            epoch.0 = epoch.0.saturating_add(steps * reserver.step_seconds);
         }
-        loop {
-            let name = format!("{RESTORES}/{}", epoch.0 / reserver.step_seconds);
-            match self.bucket().create_or_get(&name, own.clone()).await {
-                Ok(holder) if holder == own => return (epoch, None),
-                Ok(_) => {}
-                Err(error) => return (epoch, Some(error.to_string())),
+        let (by_clock, mut problem) = (epoch, last.err().map(|it| it.to_string()));
+        while problem.is_none() {
+            let even = reserver.with_parity(epoch, true);
+            let name = format!("{RESTORES}/{}", even.0 / reserver.step_seconds);
+            let next = even.0.checked_add(reserver.step_seconds);
+            match (self.bucket().create_or_get(&name, own.clone()).await, next) {
+                (Ok(holder), _) if holder == own => break,
+                (Ok(_), Some(next)) => {
+                    // The epoch must not get further ahead of the clock, or a later restore could get a lower one.
+                    let free_at = reserver.end_of_step(even, by_clock, now);
+                    tokio::time::sleep(free_at.since(UnixMs::now())).await;
+                    epoch = Epoch(next);
+                }
+                (Ok(_), None) => problem = Some("no epoch is left".to_owned()),
+                (Err(error), _) => problem = Some(error.to_string()),
             }
-            let Some(next) = epoch.0.checked_add(reserver.step_seconds) else {
-                return (epoch, Some("no epoch is left".to_owned()));
-            };
-            epoch = Epoch(next);
-            // The epoch must not get ahead of the clock, or a later restore could get a lower one.
-            let step_ms = u64::from(reserver.step_seconds) * 1000;
-            tokio::time::sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
         }
+        let epoch = reserver.with_parity(epoch, problem.is_none());
+        let passed_at = reserver.end_of_step(epoch, by_clock, now);
+        (reserver.passed_at_ms).fetch_max(passed_at.0, Ordering::Relaxed);
+        (epoch, problem)
     }
 }
 
@@ -140,14 +178,30 @@ mod tests {
         (epoch.0 / STEP_SECONDS, problem.is_none())
     }
 
-    // Known issue, expected to fail: the first leaves no trace.
     #[tokio::test]
-    #[should_panic(expected = "both have one step")]
     async fn a_restore_that_cannot_write_shares_no_step_with_one_that_can() {
-        let archive = tempfile::tempdir().unwrap();
-        let (one, is_reserved) = step_at(&restore(archive.path(), 1, false), NOW).await;
-        let other = step_at(&restore(archive.path(), 2, true), NOW).await;
-        assert!(!is_reserved && other.1);
-        assert_ne!(one, other.0, "both have one step");
+        for (first, second) in [(0, 0), (0, 8), (8, 0), (8, 8), (8, 16), (16, 8)] {
+            let archive = tempfile::tempdir().unwrap();
+            let (one, is_reserved) = step_at(&restore(archive.path(), 1, false), NOW + first).await;
+            let other = step_at(&restore(archive.path(), 2, true), NOW + second).await;
+            assert!(!is_reserved && other.1);
+            assert_ne!(one, other.0, "both have one step");
+        }
+    }
+
+    /// The next one may read a copy of the archive, which has no trace of this one.
+    #[tokio::test]
+    async fn a_restore_ends_only_when_the_clock_has_passed_its_step() {
+        for can_write in [true, false] {
+            let archive = tempfile::tempdir().unwrap();
+            let restore = restore(archive.path(), 1, can_write);
+            let (step, _) = step_at(&restore, (UnixMs::now().0 / 1000) as u32).await;
+            let (now, began) = (UnixMs::now(), tokio::time::Instant::now());
+            tokio::time::pause();
+            restore.await_later_step().await;
+            let ended_ms = now.0 + began.elapsed().as_millis() as u64 + 1;
+            tokio::time::resume();
+            assert!(ended_ms / 1000 / u64::from(STEP_SECONDS) > u64::from(step));
+        }
     }
 }

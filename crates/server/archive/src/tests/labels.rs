@@ -274,13 +274,57 @@ async fn a_write_that_goes_under_the_bare_mount_point_fails() {
     let volumes = Volumes::new();
     let node = volumes.begun().await;
     let object = format!("{}/object", node.description().name());
-    // The second round finds the strays of the first, which it could write in place.
-    for (volume, lands) in [("bare", false), ("bare", false), ("old", true)] {
+    for (volume, lands) in [("bare", false), ("old", true)] {
         volumes.mount(volume);
         let put = node.bucket().put(&object, "one".into(), |_| false).await;
         let overwritten = node.bucket().overwrite(&object, "two".into()).await;
         assert_eq!([put.is_ok(), overwritten.is_ok()], [lands; 2], "{volume}");
     }
+    volumes.run("rmdir bare");
+}
+
+/// As an upload does, after its look at the label.
+async fn put(node: &History, name: &str) -> crate::Result<()> {
+    let object = format!("{}/{name}", node.description().name());
+    node.bucket().put(&object, "x".into(), |_| false).await
+}
+
+#[tokio::test]
+async fn no_write_goes_to_an_older_copy_under_the_mount_point() {
+    for lacks_marks in [false, true] {
+        let volumes = Volumes::new();
+        let node = volumes.begun().await;
+        save_marks(&node).await.unwrap();
+        volumes.run("cp -a old under && cp -a old unchanged");
+        match lacks_marks {
+            true => save_marks(&node).await.unwrap(),
+            false => put(&node, "first").await.unwrap(),
+        }
+        volumes.mount("under");
+        assert!(put(&node, "second").await.is_err(), "{lacks_marks}");
+        assert!(put(&node.anchored(), "second").await.is_err());
+        volumes.run("diff -r under unchanged");
+        volumes.mount("old");
+        put(&node, "second").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn writes_go_on_after_a_deletion_of_the_last_object_a_move_and_a_resume() {
+    let volumes = Volumes::new();
+    let node = volumes.begun().await;
+    volumes.run("cp -a old backup");
+    save_marks(&node).await.unwrap();
+    put(&node, "first").await.unwrap();
+    volumes.run("rm old/*/first");
+    put(&node, "second").await.unwrap();
+    volumes.run("cp -a old moved");
+    volumes.mount("moved");
+    put(&node, "third").await.unwrap();
+    volumes.mount("backup");
+    assert!(put(&node, "fourth").await.is_err());
+    take_over(&node, Takeover::Resume).await.unwrap();
+    put(&node, "fourth").await.unwrap();
 }
 
 #[tokio::test]

@@ -154,6 +154,41 @@ async fn pruning_comes_though_no_session_lasts_an_hour() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overdue_pruning_runs_at_the_start_and_only_once() {
+    let mut rig = begun().await;
+    misdate_newest_set(&rig, days_on(-2)).await;
+    let probe = format!("{}/clock", rig.timeline().prefix);
+    for is_overdue in [true, false] {
+        rig.replace(&probe, None).await;
+        // In the first seconds after a start, no two clocks agree.
+        *rig.copy.rough_time.lock() = None;
+        rig.start();
+        sleep(Duration::from_secs(2)).await;
+        *rig.copy.rough_time.lock() = Some(UnixMs::LATEST);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(rig.all_objects().await.contains_key(&probe), is_overdue);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sessions_of_ten_seconds_remove_an_outdated_page() {
+    let mut rig = begun().await;
+    rig.copy.fill_at(days_on(-35), PageId(0), 0xaa);
+    misdate_newest_set(&rig, days_on(-40)).await;
+    rig.start();
+    rig.take_set().await;
+    rig.stop();
+    rig.timeline().prune(moment().await).await.unwrap();
+    misdate_newest_set(&rig, days_on(-31)).await;
+    let history = rig.history.description().name();
+    rig.replace(&format!("{history}/pruned/0"), None).await;
+    assert_eq!(versions_of(&rig.timeline(), 0).await, 2);
+    rig.start();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(versions_of(&rig.timeline(), 0).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_of_the_log_may_take_minutes() {
     let store = Arc::new(ThrottledStore::new(
         InMemory::new(),

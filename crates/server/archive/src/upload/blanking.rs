@@ -49,6 +49,8 @@ impl<C: LiveCopy> Archiver<C> {
                 let blanked = self.blank(cutoff).await;
                 self.note(Task::Blanking, &blanked);
                 if blanked.is_ok() {
+                    // Without the note, the next session only prunes sooner.
+                    _ = self.history.note_time_in(&self.pruning_note()).await;
                     break;
                 }
                 sleep(RETRY_BLANKING_AFTER).await;

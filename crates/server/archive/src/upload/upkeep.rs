@@ -7,7 +7,7 @@ use bytes::Bytes;
 use candor_store::{Lsn, Position};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::archiver::{LOOK_EVERY, State, Task};
 use super::future_times::Reach;
@@ -16,12 +16,15 @@ use crate::error::damage;
 use crate::format::{SetKind, note};
 use crate::read::Defects;
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
+use crate::{ArchiveError, Audit, Flaw, History, Result, UnixMs};
 
+const UNREADABLE_OBJECTS_LEVEL: u64 = 6;
 const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
 /// A round that is overdue still waits this long in a new session, so that it adds no load to a failover.
+/// Only an overdue pruning does not.
 const MIN_UPKEEP_DELAY: Duration = Duration::from_secs(300);
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
+const RETRY_OVERDUE_PRUNING_AFTER: Duration = Duration::from_secs(5);
 /// For a session to begin, or for a page set to get past a problem.
 const VERIFY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -30,6 +33,18 @@ pub struct Verification {
     pub found: Audit,
     /// After what could be was replaced from the copies.
     pub is_latest_whole: bool,
+}
+
+impl Verification {
+    /// In the terms that every node of a cluster at that format level can decode.
+    pub fn for_level(mut self, level: u64) -> Self {
+        for damaged in &mut self.found.damaged {
+            if damaged.flaw == Flaw::Unreadable && level < UNREADABLE_OBJECTS_LEVEL {
+                damaged.flaw = Flaw::CutShort;
+            }
+        }
+        self
+    }
 }
 
 impl<C: LiveCopy> Archiver<C> {
@@ -50,37 +65,78 @@ impl<C: LiveCopy> Archiver<C> {
         let (turn, mut pruned) = (|every| turn_at(UnixMs::now(), every), None);
         // The next round reports any problem.
         _ = self.correct_future_times(timeline, Reach::Recent).await;
+        let mut round_at = self.next_round();
+        while Instant::now() < round_at {
+            match self.prune_if_overdue(timeline, cutoffs).await {
+                Ok(true) => break,
+                Ok(false) | Err(_) => sleep(RETRY_OVERDUE_PRUNING_AFTER).await,
+            }
+        }
         loop {
-            // A process's first round is overdue, or one that restarts often would make none.
-            let waited = (self.last_upkeep.lock()).map_or(CONFIRM_EVERY, |it| it.elapsed());
-            sleep(CONFIRM_EVERY.saturating_sub(waited).max(MIN_UPKEEP_DELAY)).await;
+            sleep_until(round_at).await;
             let round = async {
                 // First, since an archive that is full is never found to be whole.
-                if pruned != Some(turn(PRUNE_EVERY)) {
-                    self.join(timeline).await?;
-                    if let Some(agreed) = self.copy.rough_time() {
-                        let cutoff = self.prune(timeline, agreed).await?;
-                        self.correct_future_times(timeline, Reach::All).await?;
-                        cutoffs.send_replace(cutoff);
-                        pruned = Some(turn(PRUNE_EVERY));
-                    }
+                if pruned != Some(turn(PRUNE_EVERY)) && self.try_pruning(timeline, cutoffs).await? {
+                    pruned = Some(turn(PRUNE_EVERY));
                 }
                 self.correct_future_times(timeline, Reach::Recent).await?;
                 if !self.confirm(timeline).await? {
                     return Ok(());
                 }
                 let every = self.settings.scrub_every;
-                if (timeline.last_scrub().await?)
+                if (timeline.time_in(&timeline.scrub_note()).await?)
                     .is_some_and(|it| turn_at(it, every) != turn(every))
                 {
                     self.scrub(timeline).await?;
-                    timeline.note_scrub(UnixMs::now()).await?;
+                    self.history.note_time_in(&timeline.scrub_note()).await?;
                 }
                 Ok(())
             };
             self.note(Task::Upkeep, &round.await);
             *self.last_upkeep.lock() = Some(Instant::now());
+            round_at = self.next_round();
         }
+    }
+
+    fn next_round(&self) -> Instant {
+        // A process's first round is overdue, or one that restarts often would make none.
+        let waited = (self.last_upkeep.lock()).map_or(CONFIRM_EVERY, |it| it.elapsed());
+        Instant::now() + CONFIRM_EVERY.saturating_sub(waited).max(MIN_UPKEEP_DELAY)
+    }
+
+    /// Deleted mail must leave the archive even if no session lasts until its first round.
+    /// Returns false if it has to be tried again.
+    async fn prune_if_overdue(
+        &self,
+        timeline: &Timeline,
+        cutoffs: &watch::Sender<UnixMs>,
+    ) -> Result<bool> {
+        let last = timeline.time_in(&self.pruning_note()).await?;
+        // A time far ahead is from a wrong clock, and proves nothing.
+        let age = last.map(|it| Duration::from_millis(it.0.abs_diff(UnixMs::now().0)));
+        Ok(age < Some(PRUNE_EVERY) || self.try_pruning(timeline, cutoffs).await?)
+    }
+
+    /// Returns false if no two nodes agree on the time.
+    async fn try_pruning(
+        &self,
+        timeline: &Timeline,
+        cutoffs: &watch::Sender<UnixMs>,
+    ) -> Result<bool> {
+        self.join(timeline).await?;
+        let Some(agreed) = self.copy.rough_time() else {
+            return Ok(false);
+        };
+        let cutoff = self.prune(timeline, agreed).await?;
+        self.correct_future_times(timeline, Reach::All).await?;
+        cutoffs.send_replace(cutoff);
+        Ok(true)
+    }
+
+    /// Holds the time at which a pruning last finished, together with the blanking that follows it.
+    pub(super) fn pruning_note(&self) -> String {
+        let history = self.history.description().name();
+        format!("{history}/pruned/{}", self.database)
     }
 
     /// No clock that is far ahead may empty the archive. So it goes by the time that two nodes have
@@ -220,19 +276,18 @@ impl Timeline {
         format!("{}/scrubbed", self.prefix)
     }
 
-    /// If none is on record, the time of the oldest page set.
-    async fn last_scrub(&self) -> Result<Option<UnixMs>> {
-        match damage(self.history.note(&self.scrub_note()).await)? {
+    /// When the work of that note last finished. If that is not on record, the time of the oldest page set.
+    async fn time_in(&self, object: &str) -> Result<Option<UnixMs>> {
+        match damage(self.history.note(object).await)? {
             Ok(time) => Ok(Some(time)),
             Err(_) => Ok(self.sets().await?.first().map(|it| it.time)),
         }
     }
+}
 
-    async fn note_scrub(&self, time: UnixMs) -> Result<()> {
-        let object = self.scrub_note();
-        (self
-            .bucket()
-            .write(&object, note::encode(&time, &self.seal(&object))))
-        .await
+impl History {
+    pub(super) async fn note_time_in(&self, object: &str) -> Result<()> {
+        let note = note::encode(&UnixMs::now(), &self.seal(object));
+        self.bucket().write(object, note).await
     }
 }

@@ -315,7 +315,10 @@ impl Host {
                 let relief = tokio::time::timeout(RELIEF_TIMEOUT, archiver.relieve(timeline, from));
                 relief.await.ok()?.map(Told::Relieved)
             }
-            Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
+            Ask::Verify(id) => {
+                let verified = archiver(id)?.verify().await;
+                verified.map(|it| Told::Verified(it.for_level(self.level())))
+            }
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;
                 Ok(Told::Log(records))

@@ -229,7 +229,9 @@ impl Restoring {
         for line in report {
             tracing::info!(seconds, "database {id} is restored: {line}");
         }
-        await_next_lift_step().await;
+        if let Some(history) = self.history.get() {
+            history.await_later_step().await;
+        }
         Ok(())
     }
 
@@ -329,12 +331,6 @@ impl Restoring {
             tracing::info!("this node's part of the restore is done");
         }
     }
-}
-
-/// The next restore takes its UIDVALIDITYs from the clock, and they must be higher.
-pub async fn await_next_lift_step() {
-    let step_ms = u64::from(LIFT_STEP_SECONDS) * 1000;
-    sleep(Duration::from_millis(step_ms - UnixMs::now().0 % step_ms)).await;
 }
 
 impl Host {
