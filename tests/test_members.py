@@ -4,13 +4,13 @@ import json
 import subprocess
 import time
 import tomllib
-import unittest
 from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase, FaultCase
-from harness.cluster import CANDOR, Node, candor
+from harness.cluster import CANDOR, Node, address, candor
 from harness.etcd import Etcd
+from harness.events import history
 from harness.fleet import Fleet
 from harness.imap import Imap
 from harness.lmtp import Lmtp
@@ -18,6 +18,9 @@ from harness.load import Load
 from harness.system import claim_ports, is_running, wait_until
 from test_clones import linked
 from test_moves import Moves
+
+# For a node that is dead, or was never started.
+UNSEARCHED = "--abandon-unsearched-disks"
 
 
 class Replacement(Fleet, FaultCase):
@@ -70,7 +73,7 @@ class Replacement(Fleet, FaultCase):
         wait_until(lambda: self.node_ids(first) == [1, 2, 4], "a link to the new node")
         self.assert_refused("drain it first", "DELETE", "/v1/nodes/3")
         self.succeed("node drain", 3, "--wait")
-        self.succeed("node remove", 3)
+        self.succeed("node remove", 3, UNSEARCHED)
         self.assertEqual(list(self.racks()), [1, 2, 4])
         self.recover_without(dead)
 
@@ -211,7 +214,7 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.removed.kill()
         self.away.kill()
         self.succeed("node drain", self.removed.id, "--wait")
-        unconfirmed = self.cluster.command("node remove", self.removed.id)
+        unconfirmed = self.cluster.command("node remove", self.removed.id, UNSEARCHED)
         self.assertEqual(unconfirmed.returncode, 1)
         self.assertIn(f"nodes [{self.away.id}] have not saved that", unconfirmed.stderr)
         members, note = others[0].data / "members", f'"removed":[{self.removed.id}]'
@@ -237,14 +240,47 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
             self.assertNotIn(self.away.id, linked(self.removed))
             time.sleep(0.1)
 
-    # Known issue: nothing that it can reach knows of the removal.
-    @unittest.expectedFailure
-    def test_a_node_that_missed_a_removal_gives_the_removed_node_no_link(self):
-        self.start_both_alone()
-        wait_until(self.away.answers, "its admin port")
-        for _ in range(1200):
-            self.assertNotIn(self.removed.id, linked(self.away))
-            time.sleep(0.1)
+    def test_a_node_that_missed_a_removal_tells_the_removed_node_nothing_of_any_account(self):
+        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        removed, away = self.strangers()
+        away.lmtp().deliver(address(0), mail.message("private"))
+
+        def is_told():
+            return any(it["node"] == away.id for it in history(removed, address(0))["events"])
+
+        wait_until(is_told, "the delivery in the history")
+        self.succeed("node drain", removed.id, "--wait")
+        # It goes on as a member that knows the others, and so it asks.
+        removed.pause()
+        away.kill()
+        unconfirmed = self.cluster.command("node remove", removed.id, UNSEARCHED)
+        self.assertIn(f"nodes [{away.id}] have not saved that", unconfirmed.stderr)
+        for it in (*map(self.cluster.node, self.holders()), self.etcd):
+            it.kill()
+        away.start()
+        removed.resume()
+        wait_until(lambda: away.answers() and removed.id in linked(away), "the link that nothing forbids yet")
+        self.assertFalse(is_told())
+
+    def test_removed_nodes_that_make_up_its_majority_are_trusted_until_it_hears(self):
+        """The limit that the fault model states."""
+        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        removed, (away, informed), active = self.strangers(), self.passives(), self.active()
+        for node in removed:
+            node.kill()
+            self.succeed("node drain", node.id, "--wait")
+        away.kill()
+        for node in removed:
+            self.assertIn("have not saved that", self.cluster.command("node remove", node.id, UNSEARCHED).stderr)
+        for it in (active, informed, self.etcd):
+            it.kill()
+        for node in (away, *removed):
+            node.start()
+        token = tomllib.loads(Path(removed[0].entry["config"]).read_text())["cluster"]["admin_token"]
+        wait_until(away.answers, "its admin port")
+        wait_until(lambda: away.http("GET", "/v1/status", f"Bearer {token}")[0] == 200, "the token to open it")
+        informed.start()
+        wait_until(lambda: away.http("GET", "/v1/status", f"Bearer {token}")[0] == 401, "word of the removal")
 
     def test_a_node_that_stays_away_is_given_up_by_removing_it_too(self):
         self.start(nodes=5, databases=1, users=1).wait_healthy()
@@ -252,7 +288,7 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         for node in (first, second):
             node.kill()
             self.succeed("node drain", node.id, "--wait")
-        codes = [self.cluster.command("node remove", it.id).returncode for it in (first, second, first)]
+        codes = [self.cluster.command("node remove", it.id, UNSEARCHED).returncode for it in (first, second, first)]
         self.assertEqual(codes, [1, 0, 0])
 
     def test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_has_answered(self):
@@ -308,7 +344,7 @@ class Tokens(Fleet, Moves, ClusterCase):
         wait_until(lambda: not any(map(refused, others)), "every token to open every node")
         for id in (5, removed.id):
             self.succeed("node drain", id, "--wait")
-            self.succeed("node remove", id)
+            self.succeed("node remove", id, *[UNSEARCHED] * (id == 5))
         gone = {5, removed.id}
         wait_until(lambda: all(refused(node) == gone for node in others), "those tokens to end")
 

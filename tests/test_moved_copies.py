@@ -173,7 +173,8 @@ class MovedCopies(Moves, ClusterCase):
 
     def test_no_dead_node_is_removed_before_the_pages_of_its_databases_have_been_read(self):
         old = self.drain_the_dead_holder_of_a_page()
-        self.assertIn("may have an old copy", self.cluster.command("node remove", old.id).stderr)
+        for flags in ([], ["--abandon-unsearched-disks"]):
+            self.assertIn("may have an old copy", self.cluster.command("node remove", old.id, *flags).stderr)
         self.assertIn(f"Node {old.id} is down, and may have old copies", self.cluster.command("status").stdout)
 
     def test_a_drain_lasts_and_the_status_says_so_while_an_old_copy_is_needed(self):

@@ -112,7 +112,7 @@ class Forgotten(Fleet, Moves, ClusterCase):
         backup = self.etcd.back_up()
         for id in (5, removed.id):
             self.succeed("node drain", id, "--wait")
-            self.succeed("node remove", id)
+            self.succeed("node remove", id, *["--abandon-unsearched-disks"] * (id == 5))
         await_stored(others, f'"removed":[{removed.id},5]')
         for forget in (lambda: self.etcd.restore(backup), self.etcd.wipe):
             for node in others:

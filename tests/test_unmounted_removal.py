@@ -1,11 +1,18 @@
 """A drained node runs on a bare mount point, and its disk has the last good image of a page."""
 
-import unittest
-
 from harness.disk import PAGE_BYTES, Pages, holding
 from harness.node_disks import NodeDisksCase, point
 from harness.system import wait_until
 from test_put_back import ANN, SetAsideCase
+
+
+def assert_is_refused_for_another_folder(case: NodeDisksCase) -> None:
+    def is_refused_for_that() -> bool:
+        removal = case.cluster.command("node remove", 1, seconds=120)
+        case.assertEqual(removal.returncode, 1, removal.stdout)
+        return "may have had another data folder" in removal.stderr
+
+    wait_until(is_refused_for_that, case.describe, pause=0.2)
 
 
 class Removal(NodeDisksCase):
@@ -41,14 +48,13 @@ class Removal(NodeDisksCase):
         self.cluster.command("node drain", 1, "--wait").check_returncode()
         entry = self.node.data / "set-aside/db0-20270101T000000.000Z-diverged"
         entry.mkdir(parents=True)
-        wait_until(lambda: "the coordinator has a note" in self.node.logged(), "the note", 60)
+        for flags in ([], ["--abandon-unsearched-disks"]):
+            self.assertIn(str(entry), self.cluster.command("node remove", 1, *flags, seconds=120).stderr)
         self.node.kill()
-        self.assertIn(str(entry), self.cluster.command("node remove", 1, seconds=120).stderr)
+        self.assertIn("node 1 may have mail in set-aside", self.cluster.command("node remove", 1, seconds=120).stderr)
         self.node.data.rename(self.folder / "old-disk")
         self.node.start()
-        removal = self.cluster.command("node remove", 1, seconds=120)
-        self.assertEqual(removal.returncode, 1, removal.stdout)
-        self.assertIn(str(entry), removal.stderr)
+        assert_is_refused_for_another_folder(self)
         self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()
 
     def test_nor_is_one_of_its_disks_passed_over_while_that_is_away(self) -> None:
@@ -68,6 +74,29 @@ class Removal(NodeDisksCase):
         wait_until(lambda: entry in self.cluster.command("status").stdout, self.describe, pause=0.2)
         self.unmount("disk1")
         self.cluster.command("node remove", 1, "--abandon-old-copies").check_returncode()
+
+    def test_nor_is_a_retired_one_until_an_operator_has_called_it_gone(self) -> None:
+        self.new_cluster(nodes=4, databases=1, users=1)
+        _, _ = self.mount("disk1"), self.mount("disk2")
+        self.start_with_mail()
+        self.order("retire", 2, "--wait")
+        self.cluster.command("node drain", 1, "--wait").check_returncode()
+        self.unmount("disk2")
+        self.await_fault(2)
+        self.assertIn("disk 2 of node 1 cannot be searched", self.cluster.command("node remove", 1, seconds=120).stderr)
+        self.order("forget", 2)
+        self.cluster.command("node remove", 1, seconds=120).check_returncode()
+
+    def test_a_bare_mount_point_that_has_since_held_a_copy_proves_nothing_either(self) -> None:
+        self.new_cluster(nodes=4, databases=1, users=1)
+        self.start_with_mail()
+        self.node.kill()
+        self.node.data.rename(self.folder / "old-disk")
+        self.node.start()
+        self.cluster.wait_healthy()
+        self.cluster.command("node drain", 1, "--wait").check_returncode()
+        assert_is_refused_for_another_folder(self)
+        self.cluster.command("node remove", 1, "--abandon-unsearched-disks", seconds=120).check_returncode()
 
 
 class ForgottenNote(SetAsideCase):
@@ -103,18 +132,15 @@ class ForgottenNote(SetAsideCase):
 class UnnotedEntry(NodeDisksCase):
     """A node dies just after it has set something aside, and starts again on a bare mount point."""
 
-    def setUp(self) -> None:
-        super().setUp()
+    uses_etcd = True
+
+    def test_the_removal_is_refused_though_the_coordinator_has_no_note(self) -> None:
         self.new_cluster(nodes=4, databases=1, users=1)
         self.start_with_mail()
         self.cluster.command("node drain", 1, "--wait").check_returncode()
         self.node.kill()
         (self.node.data / "set-aside/db0-20270101T000000.000Z-diverged").mkdir(parents=True)
         self.node.data.rename(self.folder / "old-disk")
+        self.etcd.wipe()
         self.node.start()
-        self.removal = self.cluster.command("node remove", 1, seconds=120)
-
-    # Known issue: nothing that answers has heard of the entry.
-    @unittest.expectedFailure
-    def test_the_removal_is_refused_though_the_coordinator_has_no_note(self) -> None:
-        self.assertIn("set-aside", self.removal.stderr)
+        assert_is_refused_for_another_folder(self)

@@ -20,6 +20,4 @@ The first fix failed in one of six runs, most likely since it took a record that
 (`test_a_dead_server_is_replaced_under_load_and_a_wiped_coordinator_forgets_neither`), so operators would give the flag each time, and it also skips the check of the pages.
 And the entry behind a bare mount point was still missed, since that node answers just like one with a new disk. So this was not kept.
 
-**Left.** The last row. After a wipe or restore of etcd, also an entry behind a bare mount point, and a rival log in a cluster that was never forced. Notes that all nodes save would keep those two.
-
-**Tests.** `test_unmounted_removal`. Its `test_the_removal_is_refused_though_the_coordinator_has_no_note` is expected to fail.
+**Later** the notes were deleted, and [the node searches its own disks](../removing-on-evidence.md).

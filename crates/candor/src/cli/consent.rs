@@ -47,6 +47,12 @@ const DANGERS: &[Danger] = &[
     },
     Danger {
         command: &["node", "remove"],
+        switch: Some("abandon_unsearched_disks"),
+        subject: Some("node"),
+        effect: "removes node {} for good, with any mail that it has set aside unseen",
+    },
+    Danger {
+        command: &["node", "remove"],
         switch: None,
         subject: Some("node"),
         effect: "removes node {} for good",

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use candor_admin_api::nodes::Move;
+use candor_admin_api::removal::Removal;
 use candor_config::Config;
 use candor_process::say;
 use candor_replica::NodeId;
@@ -25,6 +26,11 @@ pub enum Command {
         // journal/bugs/node-with-a-last-source-was-removed.md.
         #[arg(long)]
         abandon_old_copies: bool,
+        /// Even if it is silent, or lacks a disk that may have mail in set-aside
+        // Gets a dead node out. Off, since nobody else knows what its disks hold. Give it once they are
+        // gone for good, or you have looked. Nothing was measured: journal/removing-on-evidence.md.
+        #[arg(long)]
+        abandon_unsearched_disks: bool,
         /// If all nodes share an admin_token, end that, and print the new one that replaces it
         // Saves giving each node its own. Off, since every script then needs the new token.
         // Give it if you cannot restart the nodes. Nothing was measured:
@@ -69,16 +75,16 @@ impl Command {
             Self::Remove {
                 node,
                 abandon_old_copies,
+                abandon_unsearched_disks,
                 accept_shared_secrets,
                 target,
             } => {
-                super::removal::remove(
-                    &target,
-                    NodeId(node),
+                let removal = Removal {
                     abandon_old_copies,
-                    accept_shared_secrets,
-                )
-                .await
+                    abandon_unsearched_disks,
+                    new_token_hash: None,
+                };
+                super::removal::remove(&target, NodeId(node), removal, accept_shared_secrets).await
             }
             Self::Drain { node, order } => order.drain(NodeId(node)).await,
             Self::SafeToStop { node, target } => {

@@ -16,7 +16,7 @@ use crate::dev::{Identity, Manifest};
 pub async fn remove(
     target: &Target,
     node: NodeId,
-    abandon_old_copies: bool,
+    mut removal: Removal,
     replaces_token: bool,
 ) -> anyhow::Result<()> {
     let client = another_than(node, target.client()?).await?;
@@ -29,14 +29,8 @@ pub async fn remove(
         );
         shown.context("cannot show the new token, so nothing was changed")?;
     }
-    let new_token_hash = token.as_ref().map(|it| token_hash(OPERATOR, it).1);
-    let (path, removal) = (
-        ["nodes", &node.to_string()],
-        Removal {
-            abandon_old_copies,
-            new_token_hash,
-        },
-    );
+    removal.new_token_hash = token.as_ref().map(|it| token_hash(OPERATOR, it).1);
+    let path = ["nodes", &node.to_string()];
     let answer = client.change(Method::DELETE, &path, &removal).await;
     if let Some(token) = token {
         take_up_token(target, client, token).await?;

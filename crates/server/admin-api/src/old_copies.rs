@@ -59,14 +59,6 @@ impl Readings {
             let on_old_disks = sound.flat_map(|it| &it.old_copies);
             let kept = Vec::from_iter(report.copies.keys().chain(on_old_disks).copied());
             let Some(database) = kept.first() else {
-                let mut in_use = (report.disks.iter()).filter(|it| it.state != DiskState::Retired);
-                if let Some(away) = in_use.find(|it| it.is_away()) {
-                    return Some(format!(
-                        "disk {} of node {node} cannot be searched for mail that was set aside; \
-                         mount it, and try again",
-                        away.disk
-                    ));
-                }
                 // What a retired disk has cannot be asked for, just as if the node were silent. Nor can
                 // a node tell a data folder without old copies from a bare mount point.
                 if report.disks.iter().all(|it| it.old_copies.is_empty()) {
@@ -178,7 +170,7 @@ async fn is_whole(host: Host, database: DatabaseId) -> Result<(), DatabaseId> {
         .ok_or(database)
 }
 
-fn databases_that_may_have_left(host: &Host, node: NodeId) -> Vec<(DatabaseId, u64)> {
+pub(super) fn databases_that_may_have_left(host: &Host, node: NodeId) -> Vec<(DatabaseId, u64)> {
     let if_it_may = |id| {
         let record = host.assignment(id)?;
         (record.may_have_left(node, &host.layout().copies(id)))

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::events::VOUCHING_LEVEL;
+use super::old_copies::databases_that_may_have_left;
 use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
 
@@ -33,6 +34,9 @@ pub struct Removal {
     /// Even if a copy that has moved away from the node may be the last source of a page.
     #[serde(default)]
     pub abandon_old_copies: bool,
+    /// Even if the node cannot search all the disks that it has had. `abandon_old_copies` implies it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub abandon_unsearched_disks: bool,
     /// If the nodes share an `admin_token`, that ends. This is the BLAKE3 hash of the one that replaces it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_token_hash: Option<String>,
@@ -96,33 +100,56 @@ async fn replacement(
     Ok(news)
 }
 
-/// Why the node may have files set aside, though it does not report any.
-async fn unseen_set_aside(admin: &Admin, node: NodeId) -> Result<Option<String>, ApiError> {
-    if let Some(path) = admin.coordinator.noted_set_aside(node).await? {
-        return Ok(Some(format!(
-            "{path} on node {node} may hold mail that a database gave up, and the node has not \
-             seen it go; start it with the disk that had its data folder, and try again"
-        )));
+/// Why a node without copies must stay.
+enum Need {
+    /// It has, or may have, the last source of some mail.
+    LastSource(String),
+    /// Nobody can tell whether it has set any mail aside.
+    Unsearched(String),
+}
+
+impl Need {
+    fn with_remedy(&self) -> String {
+        match self {
+            Self::LastSource(why) => format!(
+                "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
+            ),
+            Self::Unsearched(why) => format!(
+                "{why}. If that is gone for good, or you have seen that it has nothing in set-aside, \
+                 repeat this with --abandon-unsearched-disks"
+            ),
+        }
     }
-    // The search for old copies took a while, so the generation and the records are read anew.
-    let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
-    let may_have_lost_note = generation != 0 || admin.coordinator.has_forgotten();
-    if !may_have_lost_note || host.report(node).await.is_some() {
-        return Ok(None);
-    }
-    let doubt = |database| match placed_record(host, database, generation) {
-        None => Some(format!(
-            "the record of database {database} is not back in the coordinator yet; try again"
-        )),
-        Some(record) => record.epoch.starts_timeline(Epoch(0)).then(|| {
-            format!(
-                "node {node} may have mail in set-aside, since database {database} has been forced \
-                 or restored, and the coordinator has lost its notes in a wipe or restore; start \
-                 the node, and try again"
-            )
-        }),
+}
+
+/// Only the node's own search of every disk shows that it has set no mail aside.
+async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiError> {
+    let Some(search) = admin.events.search_disks_of(node).await else {
+        return Ok(Some(Need::Unsearched(format!(
+            "node {node} may have mail in set-aside, and does not say. Start it with all its disks, \
+             on this release"
+        ))));
     };
-    Ok(host.layout().database_ids().find_map(doubt))
+    if let Some(path) = search.disks.set_aside.first() {
+        return Ok(Some(Need::LastSource(format!(
+            "{path} on node {node} may hold mail that a database gave up; run \
+             `candor database put-back`, and then move that folder elsewhere"
+        ))));
+    }
+    if let Some((disk, why)) = search.disks.unsearched.first() {
+        return Ok(Some(Need::Unsearched(format!(
+            "disk {disk} of node {node} cannot be searched for mail in set-aside ({why}). Mount it"
+        ))));
+    }
+    let is_bare =
+        !search.has_held_mail && !databases_that_may_have_left(admin.host(), node).is_empty();
+    let has_had_another = is_bare || admin.coordinator.has_changed_folder(node).await?;
+    Ok(has_had_another.then(|| {
+        Need::Unsearched(format!(
+            "node {node} may have had another data folder than the one that it has searched, with \
+             mail in set-aside. Look for that folder, as on a disk that is not mounted"
+        ))
+    }))
 }
 
 /// Only a node without copies can go. Its process stops once it hears of this.
@@ -143,10 +170,14 @@ pub(super) async fn remove(
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
         true => match admin.readings.need_of(host, node).await {
-            None => unseen_set_aside(&admin, node).await?,
-            need => need,
+            Some(why) => Some(Need::LastSource(why)),
+            None => need_of_disks(&admin, node).await?.filter(|need| {
+                !(removal.abandon_unsearched_disks && matches!(need, Need::Unsearched(_)))
+            }),
         },
-        false => Some(format!("node {node} had a copy a moment ago; try again")),
+        false => Some(Need::LastSource(format!(
+            "node {node} had a copy a moment ago; try again"
+        ))),
     };
     let new_hash = removal.new_token_hash.as_deref();
     let access = lasting_access(&admin, node, new_hash.is_some()).await;
@@ -175,9 +206,7 @@ pub(super) async fn remove(
                 "node {node} may have a copy of database {database}, which has not been online since \
                  the coordinator was made or restored; bring that online first"
             ),
-            0 if let Some(why) = &needed => format!(
-                "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
-            ),
+            0 if let Some(need) = &needed => need.with_remedy(),
             0 if let Some(how) = access => keeps_access(how),
             // While it is not draining, the planner may be sending it a copy just now.
             0 if orders.set_draining(node, false) => {

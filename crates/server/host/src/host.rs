@@ -225,7 +225,6 @@ impl Host {
         tokio::spawn(health::watch(host.clone()));
         tokio::spawn(crate::stepping_down::yield_while_cut_off(host.clone()));
         tokio::spawn(clock::read_other_clocks(host.clone()));
-        tokio::spawn(volume::keep_noting_set_aside(host.clone()));
         tokio::spawn(volume::keep_relocating(
             host.clone(),
             settings.retire_disk_after,

@@ -59,7 +59,7 @@ pub use router::Caller;
 pub use safeguards::{NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL, UndoneOrders};
 pub use set_aside::lacks_page;
 pub use volume::{
-    AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskState, FIRST_DISK,
+    AttachDisk, DiskNumber, DiskOrder, DiskRefusal, DiskReport, DiskSearch, DiskState, FIRST_DISK,
     IdentifyDisk, MAX_DISKS,
 };
 #[cfg(feature = "fuzzing")]

@@ -1,5 +1,6 @@
 //! What the nodes have recorded, put together. Each node keeps the events of its own clients.
 
+mod disk_search;
 mod erasures;
 pub mod history;
 mod knowledge;
@@ -44,6 +45,7 @@ pub struct Events {
     host: Host,
     overseer: Overseer,
     pub(crate) recorder: Recorder,
+    data_folder: Arc<Path>,
     disk_jobs: Arc<Semaphore>,
     erasures: Arc<erasures::Owed>,
     has_gathered_tokens: Arc<AtomicBool>,
@@ -61,6 +63,7 @@ enum Question {
     SaveRevocations(Vec<String>),
     Revocations,
     Troubles,
+    SearchDisks,
     /// With when the account was deleted.
     KeepErasure(Timestamp, erasures::Order),
     OwedErasure(String),
@@ -85,6 +88,7 @@ impl Events {
             host: service.host.clone(),
             overseer,
             recorder,
+            data_folder: data_folder.into(),
             disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
             erasures: Arc::default(),
             has_gathered_tokens: Arc::default(),
@@ -149,6 +153,7 @@ impl Events {
                 self.save_news(&news).await.then_some(())?;
                 serde_json::to_vec(&())
             }
+            Question::SearchDisks => serde_json::to_vec(&self.search_own_disks().await?),
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
             Question::Extent => serde_json::to_vec(&self.own_extent()),
             Question::AddedDatabases => {

@@ -16,6 +16,9 @@ pub struct NodeRecord {
     pub process: Option<Process>,
     /// Another process has the same address. The recorded one clears this to show that it is alive.
     pub challenged: bool,
+    /// An earlier process may have had another data folder, which this one cannot search.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_changed_folder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ impl NodeRecord {
                 generation: last.map_or(0, |last| last.generation).saturating_add(1),
                 process: None,
                 challenged: false,
+                // The id of its folder is dropped with the process.
+                has_changed_folder: last.is_some(),
             },
         }
     }

@@ -68,11 +68,16 @@ pub fn decide(
     record: Option<&NodeRecord>,
     now: Instant,
 ) -> Step {
+    let has_changed_folder = record.is_some_and(|record| {
+        let last = record.process.as_ref();
+        record.has_changed_folder || last.is_some_and(|it| it.folder != me.process.folder)
+    });
     let own = |generation, address| NodeRecord {
         address,
         generation,
         process: Some(me.process.clone()),
         challenged: false,
+        has_changed_folder,
     };
     let recorded = record.map_or(0, |record| record.generation);
     let next = recorded.saturating_add(1);

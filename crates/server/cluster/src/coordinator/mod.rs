@@ -16,7 +16,6 @@ mod queue;
 pub(crate) mod records;
 mod restores;
 mod safeguards;
-mod set_aside;
 mod stamps;
 mod upkeep;
 mod watching;

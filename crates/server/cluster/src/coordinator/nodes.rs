@@ -47,6 +47,12 @@ impl Coordinator {
         Ok(moved.map(|it| it.address))
     }
 
+    /// Whether the node is known to have run with another data folder than its last one.
+    pub async fn has_changed_folder(&self, node: NodeId) -> Result<bool, CoordinatorError> {
+        let record = self.read_node(node).await?.record;
+        Ok(record.is_some_and(|it| it.has_changed_folder))
+    }
+
     pub(crate) async fn read_node(&self, node: NodeId) -> Result<StoredNode, CoordinatorError> {
         self.transact_node(node, None).await
     }

@@ -141,6 +141,7 @@ mod tests {
             generation,
             process: Some(process),
             challenged: false,
+            has_changed_folder: false,
         };
         peer.roster.note(NODE, &record);
     }

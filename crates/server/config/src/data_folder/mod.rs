@@ -287,6 +287,12 @@ impl DataFolder {
         write_twins(path, MEMBERS_FILE, &serde_json::to_string(&all)?)
     }
 
+    /// Whether a copy in this folder, or on one of the node's other disks, has ever had a commit.
+    pub fn has_held_mail(path: &Path) -> io::Result<bool> {
+        let text = read_checked(&path.join(LAYOUT_FILE))?;
+        Ok(text.is_some_and(|it| Stamp::parse(&it).layout.is_some()))
+    }
+
     /// From now on the folder refuses any other layout.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
         add_to_stamp(&self.path, Some(describe(layout)), self.level)

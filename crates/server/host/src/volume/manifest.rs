@@ -52,6 +52,9 @@ pub(super) struct DiskEntry {
     /// How long it has been at fault, roughly. An older release drops this, and counts from zero.
     #[serde(default)]
     pub faulty_seconds: u64,
+    /// An operator has said that it is gone for good, so a removal of the node does not wait to search it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forgotten: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,11 +7,11 @@ mod disposal;
 mod inventory;
 mod manifest;
 mod mirror;
-mod noting;
 mod orders;
 mod presence;
 mod relocation;
 mod report;
+mod searching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -33,12 +33,12 @@ use departure::DepartureOrder;
 pub(crate) use disposal::{Contents, SpareProof, Verdict};
 use inventory::Finding;
 use manifest::{DiskEntry, Duty, Home, Manifest};
-pub(crate) use noting::keep_noting_set_aside;
 pub use orders::{DiskOrder, DiskRefusal};
 pub(crate) use presence::OpenedIn;
 use presence::Presence;
 pub(crate) use relocation::keep_relocating;
 pub use report::{DiskReport, DiskState};
+pub use searching::DiskSearch;
 
 /// A disk's number within its node.
 pub type DiskNumber = u32;

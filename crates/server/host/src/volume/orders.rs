@@ -164,7 +164,7 @@ impl Host {
         }
         let is_another = known.is_some_and(|it| it.folder != id);
         let mut entry = known.unwrap_or_default();
-        (entry.folder, entry.duty) = (id, Duty::Fill);
+        (entry.folder, entry.duty, entry.is_forgotten) = (id, Duty::Fill, false);
         // First, so that no request to the old disk can reach a copy on the new one.
         if is_another {
             volume = volumes.attach_anew(disk, entry)?;
@@ -209,7 +209,10 @@ impl Host {
             return Err(DiskRefusal::Unusable(why.into()));
         }
         self.retire_disk(disk)?;
-        volumes.change(|it| it.forget_files_on(disk))?;
+        volumes.change(|manifest| {
+            manifest.forget_files_on(disk);
+            (manifest.disks.entry(disk)).and_modify(|it| it.is_forgotten = true);
+        })?;
         volume.assume(LastSeen::default());
         tracing::warn!("an operator has said that disk {disk} is gone for good");
         Ok(())

@@ -1,0 +1,52 @@
+//! Searches every disk for mail that was set aside, before the node is removed.
+
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::presence::{LOOK_TIMEOUT, NO_ANSWER};
+use super::{DiskNumber, Volume, Volumes, blocking};
+use crate::Host;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiskSearch {
+    /// The paths of the entries, also of those that a disk had before it went away.
+    pub set_aside: Vec<String>,
+    /// With the reason. A disk that an operator has called gone for good is left out.
+    pub unsearched: Vec<(DiskNumber, String)>,
+}
+
+impl Volumes {
+    /// It blocks.
+    fn search(&self, volume: &Volume) -> Result<(), String> {
+        let is_there = || volume.path == self.data_folder || self.identify(volume).is_ok();
+        if volume.path != self.data_folder {
+            self.identify(volume)?;
+        }
+        let listed = volume.set_aside.refresh_if(is_there);
+        match listed.map_err(|it| it.to_string())? {
+            true => Ok(()),
+            false => Err("it went away meanwhile".into()),
+        }
+    }
+}
+
+impl Host {
+    /// Unlike a report, it reads the disks now.
+    pub async fn search_disks(&self) -> DiskSearch {
+        let volumes = &self.0.volumes;
+        let searches = volumes.all().into_iter().map(async |volume| {
+            let (host, number) = (self.clone(), volume.number);
+            let search = blocking(move || host.0.volumes.search(&volume));
+            let outcome = timeout(LOOK_TIMEOUT, search).await;
+            let problem = outcome.unwrap_or(Err(NO_ANSWER.into())).err()?;
+            let is_forgotten = volumes.manifest.read().disks[&number].is_forgotten;
+            (!is_forgotten).then_some((number, problem))
+        });
+        let problems = futures_util::future::join_all(searches).await;
+        let entries = volumes.set_aside_entries().into_iter();
+        DiskSearch {
+            set_aside: entries.map(|(_, path)| path).collect(),
+            unsearched: problems.into_iter().flatten().collect(),
+        }
+    }
+}
