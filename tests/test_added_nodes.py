@@ -32,6 +32,24 @@ class Listeners(Fleet, ClusterCase):
         self.assertEqual(new["listen"]["sieve"], old["listen"]["sieve"].replace("127.0.0.1", "127.0.0.2"))
         self.assertEqual(new["auth"]["sasl"]["listen"], "127.0.0.1:12345")
 
+    def test_a_host_name_opens_no_port_to_more_networks_than_the_model_does(self):
+        self.start(databases=1, users=1).wait_healthy()
+        first, model = self.cluster.nodes[0], self.folder / "model.toml"
+        text = (self.cluster.dir / "node1/config.toml").read_text()
+        # The command reaches the cluster by the list of nodes, so nothing is sent to these addresses.
+        for key, ip in (("peer", "192.0.2.1"), ("imap", "192.0.2.1"), ("admin", "192.0.2.1")):
+            text = text.replace(f'{key} = "127.0.0.1:', f'{key} = "{ip}:', 1)
+        model.write_text(text)
+        add = ["node", "add", "localhost.:12000", "--config", model, "--token", first.token, "--out", self.folder]
+        refused = candor(*add)
+        self.assertEqual(refused.returncode, 1, refused.stdout)
+        self.assertIn("--listen", refused.stderr)
+        self.assertEqual(len(first.status()["nodes"]), 3)
+        added = candor(*add, "--listen", "192.0.2.4")
+        self.assertIn("peers 192.0.2.4:12003", added.stdout, added.stderr)
+        listen = tomllib.loads((self.folder / "node4.toml").read_text())["listen"]
+        self.assertEqual([listen["imap"], listen["lmtp"]], ["192.0.2.4:12000", "127.0.0.1:12001"])
+
 
 class Paths(ClusterCase):
     def test_the_new_config_has_the_models_paths_as_they_are_written(self):

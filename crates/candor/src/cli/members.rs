@@ -1,5 +1,6 @@
 //! `candor node add`.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
@@ -22,6 +23,9 @@ pub struct Add {
     /// The new host, as for `candor init`. Its other settings are those of --config
     #[arg(value_name = "HOST[:PORT][=RACK]", value_parser = parse_host)]
     host: Host,
+    /// The IP address to listen at. Needed if HOST is a name, and the node of --config listens at one address
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
     /// The key of the cluster's CA. Its certificate lies beside it, ending in .pem
     #[arg(long, value_name = "FILE")]
     ca_key: Option<PathBuf>,
@@ -46,10 +50,11 @@ impl Add {
                 (first.config.clone(), Some(dir))
             }
         };
-        let model = match dev_dir {
+        let mut model = match dev_dir {
             Some(_) => Config::load(&model)?,
             None => Config::load_as_written(&model)?,
         };
+        listeners::move_addresses(&self.host, self.listen, &mut model)?;
         let certificate_note = match has_public_certificates(&model) {
             true => {
                 "\nIts mail certificate is from the cluster's CA, which mail apps do not know. Give it your public ones, in [tls]."
@@ -91,7 +96,7 @@ impl Add {
         };
         let first = model.cluster.layout().nodes;
         let mut config = model;
-        listeners::move_to(&self.host, &mut config, shares_host)?;
+        listeners::move_ports(&self.host, &mut config, shares_host)?;
         config.node = id;
         config.data_dir = self.data_dir.unwrap_or(data_dir);
         if ca.is_some() {
@@ -121,15 +126,14 @@ impl Add {
         let file = file.display();
         write()
             .with_context(|| format!("node {id} is in the cluster, but {file} was not written"))?;
-        let sieve = (config.listen.sieve).map_or(String::new(), |it| {
-            format!("\nManageSieve has its port {}.", it.port())
-        });
+        let addresses = listeners::describe(&config.listen);
         let with = ca.map_or(String::new(), |_| format!(", with its folder {tls},"));
         say(format_args!(
             "Node {id} is in the cluster. Put {file}{with} on its host, and run there:\n    \
              candor node --config FILE\n\
              If the config names other files by relative paths, put those beside it too.\n\
-             It gets copies by `candor rebalance`, or when others are drained or rebuilt.{sieve}{certificate_note}"
+             It gets copies by `candor rebalance`, or when others are drained or rebuilt.\n\
+             It listens at: {addresses}.{certificate_note}"
         ));
         Ok(())
     }
