@@ -21,7 +21,7 @@ NAMED = [
     "Dovecot must serve it with prefix \"\" and separator '.'",
     'give "Gesendet" the special use \\Sent',
     "left out: the redirect to",
-    "left out: the Sieve script",
+    "candor-home has 1 Sieve script",
     "left out: 1 that a migration has hidden",
     "1 that a legal hold has kept",
 ]
@@ -103,11 +103,11 @@ class Exports(ClusterCase):
     def exit_codes(self):
         return [self.cluster.command(f"user {it}", USER, self.folder / it).returncode for it in ("export", "salvage")]
 
-    def test_a_script_alone_is_enough_for_an_exit_code(self):
+    def test_a_script_is_no_reason_for_an_exit_code(self):
         ManageSieve(self.start(databases=1, users=1).living(), USER).install("keep;")
-        self.assertEqual(self.exit_codes(), [1, 3])
+        self.assertEqual(self.exit_codes(), [0, 0])
 
-    def test_so_is_hidden_mail(self):
+    def test_hidden_mail_alone_is_enough_for_an_exit_code(self):
         self.start(databases=1, users=1)
         migrate_and_hide(self)
         self.assertEqual(self.exit_codes(), [1, 3])

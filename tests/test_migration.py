@@ -142,12 +142,30 @@ class MovingInAndOut(MigrationCase):
         self.assertEqual(len(self.here().bodies()), 1)
         self.assertEqual(self.migrate(*arguments, "--allow-deletions")[0]["expunged"], 1)
 
-    def test_an_export_names_the_scripts_that_it_leaves_behind(self):
+    def test_an_export_has_the_scripts_and_a_migration_reads_them_back(self):
+        self.start(users=2, databases=1)
+        sieve, target, other = ManageSieve(self.cluster.living(), USER), self.folder / "out", address(1)
+        sieve.ok('PUTSCRIPT "Grüße"', "discard;")
+        sieve.install("keep;")
+        self.cluster.command("user export", USER, target).check_returncode()
+        self.migrate(other, "--from", f"maildir:{target}", "--scripts-from", f"home:{target}/candor-home")
+        copy = ManageSieve(self.cluster.living(), other)
+        self.assertCountEqual(copy.ok("LISTSCRIPTS").splitlines()[:-1], ['"Grüße"', '"main" ACTIVE'])
+        self.assertIn("discard;", copy.ok('GETSCRIPT "Grüße"'))
+        self.assertEqual((target / "candor-home/.dovecot.sieve").read_text(), "keep;")
+
+    def test_an_export_renames_the_scripts_whose_names_no_file_can_have(self):
         self.start(users=1, databases=1)
-        ManageSieve(self.cluster.living(), USER).install("keep;")
-        result = self.cluster.command("user export", USER, self.folder / "without-scripts")
-        self.assertEqual(result.returncode, 1)
-        self.assertIn('left out: the Sieve script "main"', result.stdout)
+        sieve, target = ManageSieve(self.cluster.living(), USER), self.folder / "out"
+        names = ["../../outside", "renamed-1", "x" * 300]
+        for number, name in enumerate(names):
+            sieve.ok(f'PUTSCRIPT "{name}"', f"keep; # {number}\r\n")
+        sieve.ok(f'SETACTIVE "{names[0]}"')
+        result = self.cluster.command("user export", USER, target)
+        self.assertEqual((result.returncode, result.stdout.count("left out: the name of the Sieve script")), (1, 2))
+        written = {it.stem: it.read_text()[-2] for it in (target / "candor-home/sieve").iterdir()}
+        self.assertEqual(written, {"renamed-1": "1", "renamed-2": "0", "renamed-3": "2"})
+        self.assertEqual((target / "candor-home/.dovecot.sieve").resolve().stem, "renamed-2")
 
 
 class MigrationFaults(MigrationCase):

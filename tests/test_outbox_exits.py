@@ -107,7 +107,7 @@ class Restores(ArchiveCase):
     def queued_in(self, cluster):
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             exported = cluster.command("user export", USER, Path(folder, "maildir"))
-        self.assertIn("the Sieve script", exported.stdout, exported)
+        self.assertIn("has 1 Sieve script", exported.stdout, exported)
         return exported.stdout.count("the redirect to")
 
     def test_a_restored_cluster_does_not_send_what_the_first_has_sent(self):

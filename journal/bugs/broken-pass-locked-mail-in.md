@@ -7,6 +7,6 @@ salvaged.
 
 **Fix.** Export and salvage write what a closed folder has, say that it is unfinished, and do not exit with 0. A pass from that Maildir
 opens the folder (`an_export_gives_what_a_broken_pass_has_closed_and_says_so`). Export and salvage now name Sieve scripts too, and
-`migrate` says that it copies none (`test_an_export_names_the_scripts_that_it_leaves_behind`).
+`migrate` says that it copies none.
 
-**Cost.** A closed folder is read one message at a time. An export of an account with scripts exits with 1.
+**Cost.** A closed folder is read one message at a time. An export of an account with scripts exited with 1, until it wrote them too.

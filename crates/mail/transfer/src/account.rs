@@ -163,13 +163,6 @@ impl<S: MailService> Account<S> {
         Ok((messages.into_iter().map(summary).collect(), next))
     }
 
-    pub async fn script_names(&self) -> Result<Vec<String>> {
-        match self.query(Query::Scripts).await? {
-            Answer::Scripts(scripts) => Ok(scripts.names),
-            _ => Err(Error::BadAnswer("no scripts")),
-        }
-    }
-
     async fn messages(&self, query: Query) -> Result<(Vec<Message>, Option<Uid>)> {
         match self.query(query).await? {
             Answer::Messages { messages, next } => Ok((messages, next)),

@@ -39,7 +39,7 @@ pub use omission::{Omission, Omitted};
 pub use outbox::Unsent;
 pub use pass::{MigrationPass, Outcome};
 pub use pump::{Progress, Sink, pump};
-pub use scripts::SourceScripts;
+pub use scripts::{EXPORTED_HOME, ExportedScripts, SourceScripts};
 pub use source::{
     Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey,
 };

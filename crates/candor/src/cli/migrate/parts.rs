@@ -6,9 +6,10 @@ use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
 use candor_transfer::maildir::{Draft, add_to_inbox, add_uidls};
-use candor_transfer::{Account, Result, Unsent};
+use candor_transfer::{Account, EXPORTED_HOME, Result, Unsent};
 
 use super::salvage::unless_lost;
+use crate::cli::words::count;
 
 pub struct Parts<S> {
     account: Account<S>,
@@ -105,11 +106,16 @@ impl<S: MailService> Parts<S> {
                 }
             }
             AccountPart::Scripts => {
-                for name in self.account.script_names().await? {
-                    note(
-                        Fate::LeftOut,
-                        format!("the Sieve script {name:?}; ManageSieve gives it"),
+                let scripts = self.account.export_scripts(draft).await?;
+                if scripts.written > 0 {
+                    let count = count(scripts.written as u64, "Sieve script");
+                    let what = format!(
+                        "{EXPORTED_HOME} has {count}. Move all that it holds into the user's home"
                     );
+                    note(Fate::Elsewhere, what);
+                }
+                for what in scripts.left_out {
+                    note(Fate::LeftOut, what);
                 }
             }
             AccountPart::HiddenMail => {

@@ -9,8 +9,9 @@ use crate::maildir::Directory;
 use crate::pump::off_thread;
 use crate::{Omitted, Result};
 
-const ACTIVE: &str = ".dovecot.sieve";
-const FOLDER: &str = "sieve";
+pub(super) const ACTIVE: &str = ".dovecot.sieve";
+pub(super) const FOLDER: &str = "sieve";
+pub(super) const EXTENSION: &str = ".sieve";
 /// What Pigeonhole calls an active script that is a plain file, once it has to name it.
 const UNNAMED: &str = "dovecot.orig";
 
@@ -30,7 +31,7 @@ impl SourceScripts {
         scripts.active = file.map(|it| it.to_string_lossy().into());
         if let Some(folder) = home.child(FOLDER)? {
             for file in folder.names()? {
-                if let Some(name) = file.strip_suffix(".sieve") {
+                if let Some(name) = file.strip_suffix(EXTENSION) {
                     scripts.read_file(&folder, &file, name);
                     check_count(scripts.sources.len() + scripts.left_out.len())?;
                 }

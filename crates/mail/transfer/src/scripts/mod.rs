@@ -7,6 +7,7 @@
 //! | does not compile here | is left out, and if it is the active one, none is active | is left out |
 //! | is gone, while one here has its name | that one is renamed, so that nothing includes it | nothing changes |
 
+mod export;
 mod files;
 mod server;
 
@@ -17,6 +18,7 @@ use candor_mail::{Answer, Change, INBOX, MAX_SCRIPT_NAME_BYTES, Query, ScriptEdi
 use candor_protocol::MailService;
 
 use crate::{Account, Error, Omission, Omitted, Result};
+pub use export::{EXPORTED_HOME, ExportedScripts};
 
 /// Well above Candor's own limit, so that that is the one which is reported.
 const MAX_SOURCE_SCRIPTS: usize = 256;
