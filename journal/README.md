@@ -152,6 +152,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The console](console.md) | A static page over the API |
 | [The package](package.md) | It never starts or restarts a node |
 | [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
+| [Removing a node](removing-on-evidence.md) | It searches its own disks, or the operator gives them up |
 | [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
 | [What the fixes since 0.3.0 cost](what-the-fixes-cost.md) | About a quarter of the operations a second |
 | [Leads that nobody has followed](leads-not-followed.md) | None is shown to be a bug |
@@ -164,6 +165,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Making checks fail](making-checks-fail.md) | Each fix is switched off in turn |
 | [Waits that must stay](waits-that-must-stay.md) | Each could be ended only by a guess |
 | [A second reading of the limits](second-reading-of-the-limits.md) | Some are open bugs, and not impossible |
+| [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, and one was stated too kindly |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [The model](model.md) | It runs the product's own rules |

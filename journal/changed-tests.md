@@ -404,3 +404,6 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 |---|---|
 | `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. **Nobody else has checked this** |
 | `a_write_that_goes_under_the_bare_mount_point_fails` tries the bare mount point once, and no longer twice | The second round met the stray files of the first. No write leaves any now, and the test asserts that. **Not yet checked by someone else** |
+| Tests that remove a dead node, or one that never ran, give `--abandon-unsearched-disks`. `test_unmounted_removal` no longer waits for etcd's note, and expects the refusal to name a doubt where it named the noted path | The notes are gone, and such a removal is now refused without that option. Every refusal is still demanded, and the expected failure passes, with a wipe of etcd added. **Not yet checked by someone else** |
+| The expected failure `test_a_node_that_missed_a_removal_gives_the_removed_node_no_link` is gone | [No design can pass it](two-limits-checked.md) and let a node return without etcd. Two new tests show what the link carries. **Not yet checked by someone else** |
+| Tests that expected an export to leave Sieve scripts out now expect them in it | The product has changed. Hidden mail still gives the exit codes. **Not yet checked by someone else** |

@@ -3,8 +3,10 @@
 import contextlib
 import datetime
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import mail
+from harness.pop3 import Pop3
 from harness.syncing.shuffler import multiappend
 from test_archive_owner import USER, OwnerCase
 from test_put_back import SetAsideCase
@@ -77,6 +79,45 @@ class WholeCluster(OwnerCase):
         said = self.try_restore("named", "--archive-key", self.key, "--at", during).stdout
         self.assertIn(f"{USER} gets all of a long change", said)
         self.assertEqual(self.count_in(self.restore("after", "--at", during)), 0)
+
+    def test_no_client_has_seen_mail_after_a_time_at_which_a_restore_lacks_it(self):
+        self.begin(faulty_disks=True)
+        node = self.cluster.living()
+        session, watcher, reader = (self.enterContext(contextlib.closing(node.imap(USER))) for _ in range(3))
+        session.ok(multiappend("INBOX", [mail.message(f"m{n}", 200) for n in range(MANY - 1)]))
+        session.ok("SELECT INBOX")
+        session.ok(rf"STORE 1:* +FLAGS.SILENT (\Deleted {'w' * 3000})")
+        reader.ok("EXAMINE INBOX")
+        pop3 = self.enterContext(contextlib.closing(Pop3(node.entry["pop3"], USER)))
+        # The last message is the last to go.
+        looks = [
+            lambda: watcher.status("INBOX")["MESSAGES"] > 0,
+            lambda: any(it.get("BODY[]") for it in reader.run(f"UID FETCH {MANY} BODY.PEEK[]").fetched()),
+            lambda: pop3.run(f"RETR {MANY}").startswith("+OK") and pop3.data(),
+        ]
+
+        def last_sighting(sees_mail):
+            """When the last request that still saw the mail was sent."""
+            sightings = [time.time()]
+            while sees_mail():
+                sightings.append(time.time())
+            return sightings[-2]
+
+        for it in self.cluster.nodes:
+            it.fault("slow", delay_ms=300)
+        with ThreadPoolExecutor(len(looks)) as pool:
+            sightings = pool.map(last_sighting, looks)
+            time.sleep(1)
+            session.ok("CLOSE")
+            seen_at, confirmed_at = max(sightings), time.time()
+        for it in self.cluster.nodes:
+            it.fault("clear")
+        self.flush()
+        for name, at, count in (("seen", seen_at, MANY), ("amid", (seen_at + confirmed_at) / 2, 0)):
+            at = datetime.datetime.fromtimestamp(at, datetime.UTC).isoformat()
+            with contextlib.closing(self.restore(name, "--at", at).living().imap(USER)) as restored:
+                self.assertEqual(restored.status("INBOX")["MESSAGES"], count, name)
+        self.assertGreater(confirmed_at - seen_at, 1, "the change was no long one")
 
 
 class FromACopy(SetAsideCase):

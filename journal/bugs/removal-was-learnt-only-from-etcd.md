@@ -30,4 +30,4 @@ Test: `test_a_node_that_missed_a_removal_takes_no_nodes_token_until_a_majority_h
 
 **Cost.** `node remove` fails while any other node is down, or was added and has not run yet. Before `upgrade finish` it cannot ask, and is as before.
 
-**Tests.** `test_members.MissedRemoval`. Its `test_a_node_that_missed_a_removal_gives_the_removed_node_no_link` is expected to fail.
+**Tests.** `test_members.MissedRemoval`. The link itself [cannot be avoided](../two-limits-checked.md).

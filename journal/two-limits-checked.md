@@ -1,0 +1,41 @@
+# Two limits, checked by a sceptic
+
+A design review held that two known issues were no bugs. Someone who had not written it then tried to refute both, from the code and on the running programs. Both hold, and the second needed a correction.
+
+## `restore --at` has all of a long change that had only begun
+
+**The claim.** The change was in flight and its folders were closed, so no client saw anything that contradicts it.
+
+A restore to the time T is right if the change can be said to have happened by T. That fails if any request sent after T still saw the earlier state. These could have:
+
+| a way to see the earlier state | found |
+|---|---|
+| STATUS, SELECT, FETCH, SEARCH | Each reads the folder through `Mailbox::folder`, which waits while a long change holds it |
+| POP3's RETR, and the later pieces of a FETCH, which skip that function | `Mailbox::content` makes the same check itself |
+| The quota and the usage | They wait for the whole mailbox |
+| A delivery that bounces for room which the change is freeing | It waits |
+| A COPY or MOVE that was still counting at T, and was refused later | The restore may carry it out. But that refusal came after T, and is undone like every other later answer. It loses no mail. This is from reading, and has no test |
+
+The test has three clients ask without a pause, by STATUS, FETCH and RETR, while 3,000 messages are expunged on slow disks. A restore to the moment of the last request that saw the mail has all of it.
+One to a time between that and the reply has none. So the change took effect at one moment between its command and its reply, like any other.
+
+An operator who picks a time from the reply may still be surprised. So the restore goes on naming the account.
+
+## A node that missed a removal links to the removed node
+
+**The claim.** A node that reaches nobody who knows cannot know. After a start, the link carries no mail and no token.
+
+The first half holds. For that node, the run is the same as one in which nothing was removed, and etcd and the other nodes are down. In that run it must link, since the link is how it asks.
+
+| a design that seems to avoid it | why it does not |
+|---|---|
+| No link until etcd has answered | No node could return during an outage of etcd. A node that kept running is not helped |
+| Trust a peer only for a time after hearing a majority | It still trusts the removed node for that time, and a majority that is out of date renews it |
+| Refuse the removal until every node has heard | The node then stays a full member, which gives it more |
+
+**The second half is true only with one removed node among four or more.** The majority is counted in the list that the node has, and so includes the removed nodes. Two of five are enough, and with a list of three the node does not ask at all.
+A test shows the token of a removed node opening such a node, until one that knows starts. The argument above covers this too: in the run without a removal, those nodes are a majority and must work without etcd.
+`node remove` fails in all these cases. But a node whose disk is later emptied or rolled back forgets even a confirmed removal, and is then in the same position. That case is from reading, and has no test of its own.
+The fault model now says all this.
+
+**Tests.** `test_no_client_has_seen_mail_after_a_time_at_which_a_restore_lacks_it`, and `test_members.MissedRemoval`.
