@@ -407,3 +407,18 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Tests that remove a dead node, or one that never ran, give `--abandon-unsearched-disks`. `test_unmounted_removal` no longer waits for etcd's note, and expects the refusal to name a doubt where it named the noted path | The notes are gone, and such a removal is now refused without that option. Every refusal is still demanded, and the expected failure passes, with a wipe of etcd added. **Not yet checked by someone else** |
 | The expected failure `test_a_node_that_missed_a_removal_gives_the_removed_node_no_link` is gone | [No design can pass it](two-limits-checked.md) and let a node return without etcd. Two new tests show what the link carries. **Not yet checked by someone else** |
 | Tests that expected an export to leave Sieve scripts out now expect them in it | The product has changed. Hidden mail still gives the exit codes. **Not yet checked by someone else** |
+
+## Levels 2 to 4 are no longer written
+
+[Their writers are gone](lowest-served-level.md). **Nobody else has checked these yet.**
+
+| change | why |
+|---|---|
+| Deleted: `test_aliases.Upgrade`, `test_imap_extensions.Upgrade`, `test_sieve_upgrade`, `test_tokens_at_upgrade`, `test_names_changing_hands.AmidAnUpgrade`, `test_restore_gaps.BeforeTheFinish`, the first half of `test_retention.Expiry`'s test of units, and the Rust tests named `below_level_4_*`, `none_is_*_below_level_*` and `only_hashes_that_earlier_releases_cannot_check_are_unusual`. Loops over levels keep only the newest | They showed what a cluster refuses or leaves out while it serves at level 3 or 4. No cluster serves there. `test_older_clusters` shows that instead |
+| `test_validity_marks.Upgraded` and `test_ended_credentials.FromBeforeTheUpgrade` are replaced by `test_older_clusters.NamesAndTokensOfLevel4` | They use data that 0.3.0 really wrote. **Narrower:** the fixture does not have the token's secret, so the test sees that the token is no longer listed, and does not try it |
+| `test_unheard_level` asks the node without etcd for its level, and no longer tries a rename | That rename is now allowed at both levels |
+| The comparison with the model, the conversion tests and the test of resumed long changes run on folders that `testing::aging` has turned back | They used to write at level 2 or 3. **Narrower:** only the runs of flags and the lists for packing are turned back. Long changes that an older release began are now tested only by the `interrupted` fixtures |
+| The simulator's `a_conversion_loses_nothing_whenever_its_active_dies` is deleted | The simulator cannot write level 2. **Narrower:** `a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped` restarts actives, and `test_conversion` kills nodes on real data |
+| The tests of tails compare with a run that packs nothing, or with no other run | The other run was at level 3. The limits for packed mail are the same |
+| `test_fixtures.Interrupted` waits for `/readyz` before it reads, and goes on with its migration only after `archive claim` | Clients get "try again" until the old data has been raised. At level 5 a migration must write to the archive, as it must in 0.4.0 |
+| Beside a long COPY, the comparison with the model delivers into the COPY's target | With the new course of its random numbers it delivered into the source, which skips one MODSEQ. That is allowed and unchanged, but the model does not know of it. **Narrower** for that one case |

@@ -17,7 +17,6 @@ from harness.system import claim_ports, connect, in_parallel, wait_until
 from harness.upsets import Upsets
 from test_lookups import netstring
 from test_put_back import SetAsideCase
-from test_upgrades import Steps
 
 ANN, BOB, CY = map(address, range(3))
 SALES, INFO, NEW = "sales@other.test", "info@other.test", "new@renamed.test"
@@ -273,24 +272,3 @@ class AmidFaults(Upsets, FaultCase):
                 self.assertEqual(self.cluster.verify(id)["unrepairable"], 0)
         self.assertTrue(lies)
         self.check_history()
-
-
-class Upgrade(Steps, NamesCase):
-    uses_etcd = True
-
-    def test_nothing_is_stored_that_an_older_node_could_not_read(self):
-        self.roll_from_level_3(databases=1, users=1)
-        orders = [
-            ("alias add", SALES, ANN),
-            ("alias import", self.write("aliases", [f"{INFO} {ANN}"])),
-            ("user rename", ANN, NEW),
-            ("user default-folders", "Sent=sent"),
-        ]
-        for order in orders:
-            self.refuse("upgrade finish", *order)
-        self.assertEqual((self.aliases(), self.logs_in(ANN)), ([], True))
-        self.finish()
-        for order in orders:
-            wait_until(lambda it=order: self.cluster.command(*it).returncode == 0, order[0])
-        wait_until(lambda: self.logs_in(NEW), "the new name to log in")
-        self.assertEqual(self.send(SALES, INFO, NEW), [250] * 3)

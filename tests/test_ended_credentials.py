@@ -1,18 +1,14 @@
 """Tokens and keys that end when newer ones take their place."""
 
-import json
 import re
 
 import test_tokens
 from harness.case import ClusterCase
-from harness.cluster import CANDOR
 from harness.fleet import Fleet
 from harness.system import claim_ports, wait_until
-from test_accounts import reconfigure
 from test_link_keys import restart_with
 from test_moves import Moves
 from test_tokens import opens, token_in
-from test_upgrades import Steps
 
 
 class AddedAgain(Fleet, ClusterCase):
@@ -51,21 +47,3 @@ class PartlyShared(Fleet, Moves, ClusterCase):
             return b"would keep its access" in body
 
         wait_until(is_refused_for_that, "that refusal")
-
-
-class FromBeforeTheUpgrade(Steps, ClusterCase):
-    def test_older_named_tokens_end_with_the_operators_token_too(self) -> None:
-        self.start_older(databases=1, users=1)
-        nodes = self.cluster.nodes
-        token = nodes[0].admin("POST", "/v1/tokens", {"name": "anna", "role": "admin"})["token"]
-        self.replace(nodes, CANDOR)
-        self.finish()
-        self.assertEqual([opens(it, token) for it in nodes], [True] * 3)
-        operator = "7e" * 24
-        for node in nodes:
-            reconfigure(node, admin_token=operator)
-        for node in nodes:
-            listing = ("GET", "/v1/tokens", f"Bearer {operator}")
-            wait_until(lambda node=node, listing=listing: node.http(*listing)[0] == 200, "the coordinator")
-            self.assertFalse(opens(node, token))
-            self.assertEqual(json.loads(node.http(*listing)[1]), {"tokens": []})

@@ -204,8 +204,6 @@ class Roll(Features, Steps, FaultCase):
         first, second, third = self.dice.sample(self.cluster.nodes, 3)
         for node, build in [(first, CANDOR), (second, CANDOR), (first, OLDER), (third, CANDOR), (first, CANDOR)]:
             self.roll(node, build, self.dice.choice(self.upsets()))
-        if self.old_level < 4:
-            self.assertEqual(self.packed_subjects(), set())
         self.assertEqual(self.returned_pages(), set())
         self.finish()
         for port, node in enumerate(self.cluster.nodes, claim_ports()):

@@ -22,6 +22,19 @@ class FixtureCase(ClusterCase):
         self.cluster = fixtures.new_cluster(**options)
         self.addCleanup(self.cluster.destroy)
 
+    def unpack_with_etcd(self, name):
+        self.unpack(name)
+        etcd = fixtures.new_etcd()
+        self.addCleanup(etcd.kill)
+        etcd.data.mkdir()
+        etcd.restore(HOME / "etcd.snapshot")
+
+    def await_readiness(self):
+        """Data below the lowest level that is served has to be raised first."""
+        self.cluster.wait_healthy()
+        for node in self.cluster.nodes:
+            wait_until(lambda node=node: node.http("GET", "/readyz")[0] == 200, f"node {node.id} to be ready")
+
     def succeed(self, verb, *arguments):
         result = self.cluster.command(verb, *arguments, seconds=300)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
@@ -162,6 +175,14 @@ class NamedAtLevel4(Grown):
         self.assertRaises(ImapError, self.cluster.living().imap, "maiden@example.test")
 
 
+class SettledAtLevel5(Settled):
+    fixture = "eb2a6d86-settled"
+
+
+class NamedAtLevel5(NamedAtLevel4):
+    fixture = "eb2a6d86-named"
+
+
 def archived_objects():
     return {it: it.stat().st_mtime_ns for it in (HOME / "archive").rglob("*") if it.is_file()}
 
@@ -170,12 +191,8 @@ class Interrupted(FixtureCase):
     fixture = "633bdd2-interrupted"
 
     def test_work_that_was_cut_off_ends_as_it_would_have(self):
-        self.unpack(self.fixture)
+        self.unpack_with_etcd(self.fixture)
         before = archived_objects()
-        etcd = fixtures.new_etcd()
-        self.addCleanup(etcd.kill)
-        etcd.data.mkdir()
-        etcd.restore(HOME / "etcd.snapshot")
         fixtures.start_from_configs(self.cluster)
 
         def has_moved():
@@ -183,9 +200,18 @@ class Interrupted(FixtureCase):
             return self.seen["move"]["to"] in holders and self.seen["move"]["from"] not in holders
 
         wait_until(has_moved, self.cluster.summary)
-        self.cluster.wait_healthy()
+        self.await_readiness()
         self.assert_as_seen()
 
+        self.succeed("user add", "new@example.test", "--password", PASSWORD)
+        self.cluster.living().lmtp().deliver("new@example.test", mail.message("not to be archived yet"))
+        # Nothing tells these nodes from a copy of the cluster on which the upgrade is rehearsed.
+        refused = self.cluster.command("archive flush", seconds=300)
+        self.assertEqual((refused.returncode, "archive claim" in refused.stderr), (1, True), refused)
+        self.assertEqual(archived_objects(), before)
+        self.succeed("archive claim")
+
+        # A migration notes its UIDVALIDITYs in the archive, so it comes after the claim.
         source = ["--from", f"imap://{self.cluster.living().entry['imap']}"]
         source += ["--source-user", "source@example.test", "--source-password", PASSWORD]
         self.succeed("migrate", "arriving@example.test", *source, "--compare-content")
@@ -195,17 +221,16 @@ class Interrupted(FixtureCase):
             self.assertEqual(arrived[part], wanted[part], part)
 
         self.assert_every_folder_takes_mail()
-        # Nothing tells these nodes from a copy of the cluster on which the upgrade is rehearsed.
-        refused = self.cluster.command("archive flush", seconds=300)
-        self.assertEqual((refused.returncode, "archive claim" in refused.stderr), (1, True), refused)
-        self.assertEqual(archived_objects(), before)
-        self.succeed("archive claim")
         self.succeed("archive flush")
         self.assert_copies_identical()
 
 
 class InterruptedAtLevel4(Interrupted):
     fixture = "658b3b48-interrupted"
+
+
+class InterruptedAtLevel5(Interrupted):
+    fixture = "eb2a6d86-interrupted"
 
 
 class GoingBack(FixtureCase):
@@ -219,5 +244,6 @@ class GoingBack(FixtureCase):
 
         [accepted] = set(layouts())
         self.cluster.start()
-        raised = [f"{accepted} (format level 5, which only a newer release may open)"] * 3
+        level = self.cluster.living().admin("GET", "/v1/upgrade")["level"]
+        raised = [f"{accepted} (format level {level}, which only a newer release may open)"] * 3
         wait_until(lambda: layouts() == raised, lambda: f"{raised}, not {layouts()}")

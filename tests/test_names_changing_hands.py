@@ -4,10 +4,8 @@ import contextlib
 
 from harness.accounts import AccountSteps, maildir
 from harness.case import ClusterCase
-from harness.cluster import CANDOR, address
-from harness.lmtp import LmtpError
+from harness.cluster import address
 from harness.pop3 import Pop3
-from test_upgrades import Steps
 
 ANN, BOB = address(0), address(1)
 NAME, LATER_NAME = "desk@example.test", "later@example.test"
@@ -107,37 +105,3 @@ class ChangingHands(AccountSteps, ClusterCase):
             with self.subTest(verb):
                 self.assertRegex(self.refusal(verb, NAME, *arguments), "no such account|an alias of|no account")
         self.assertEqual(self.cluster.living().imap(LATER_NAME).bodies(), {})
-
-
-class AmidAnUpgrade(AccountSteps, Steps, ClusterCase):
-    def test_a_name_changes_hands_only_once_the_upgrade_is_finished(self) -> None:
-        self.start_older(databases=1, users=3)
-        self.replace(self.cluster.nodes, CANDOR)
-        self.order("user rename", ANN, NAME)
-        before = self.validity(NAME)
-        for name in (NAME, BOB):
-            self.order("user delete", name)
-        self.assertIn("upgrade finish", self.refusal("user rename", address(2), BOB))
-        self.assertRaises(LmtpError, self.send, BOB, "for the deleted user")
-        self.assertIn("upgrade finish", self.refusal("user rename", address(2), NAME))
-        self.finish()
-        self.order("user rename", address(2), NAME)
-        self.assertGreater(self.validity(NAME), before)
-
-    def test_a_hash_that_older_nodes_cannot_check_is_taken_only_once_the_upgrade_is_finished(self) -> None:
-        self.start_older(databases=1, users=1)
-        self.replace(self.cluster.nodes, CANDOR)
-        file = self.folder / "passwd"
-        file.write_text(f"{NAME}:$5$q+Zk-_==$27P6q1TUex8jziuP92bw5v5E/sScdWS.DwipXr4P5Q5\n")
-        self.assertIn("upgrade finish", self.refusal("user import", file))
-        self.finish()
-        self.order("user import", file)
-        self.assertIn(NAME, self.order("user list"))
-
-    def test_such_a_hash_is_a_bad_line_like_any_other(self) -> None:
-        self.start_older(databases=1, users=1)
-        self.replace(self.cluster.nodes, CANDOR)
-        file = self.folder / "passwd"
-        file.write_text(f"{LATER_NAME}:{{PLAIN}}fine\n{NAME}:$5$q+Zk-_==$27P6q1TUex8jziuP92bw5v5E/sScdWS.DwipXr4P5Q5\n")
-        self.assertIn("line 2", self.refusal("user import", file))
-        self.assertIn("created: 1, existed already: 0", self.order("user import", file, "--skip-bad-lines"))

@@ -8,11 +8,9 @@ from unittest import mock
 
 from harness import mail
 from harness.archive import S3, ArchiveCase, moment
-from harness.cluster import CANDOR, PASSWORD, address
+from harness.cluster import PASSWORD, address
 from harness.moving import Relay, names
-from harness.sieve import ManageSieve
 from test_put_back import SetAsideCase
-from test_upgrades import Steps
 
 USER = address(0)
 
@@ -135,23 +133,6 @@ class Reservations(ArchiveCase):
         with mock.patch.dict(os.environ, AWS_ENDPOINT=f"http://{relay.address}"):
             done = self.try_restore("new", "--archive-key", self.key)
         self.assertEqual((done.returncode, "not be reserved" in done.stdout, list(refusals)), (0, False, []), done)
-
-
-class BeforeTheFinish(Orders, Steps, ArchiveCase):
-    uses_etcd = True
-
-    def test_a_use_that_cannot_be_taken_away_is_named_and_the_restore_goes_on(self):
-        self.start_older(databases=1, users=1)
-        self.flush()
-        self.replace(self.cluster.nodes, CANDOR)
-        self.create("Junk", "Spam")
-        ManageSieve(self.cluster.living(), USER).install("keep;")
-        then = moment()
-        self.add_again()
-        self.create("Spam", "Junk")
-        said = self.order("user restore", USER, "--at", then, "--same-owner", code=3)
-        self.assertIn('"Spam" has no special use', said)
-        self.assertIn('"main"', ManageSieve(self.cluster.living(), USER).ok("LISTSCRIPTS"))
 
 
 class OtherCopies(Orders, SetAsideCase):

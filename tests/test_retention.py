@@ -16,7 +16,6 @@ from harness.skewed import SkewedLoad
 from harness.system import wait_until
 from harness.upsets import Upsets
 from test_put_back import SetAsideCase
-from test_upgrades import Steps
 
 ANN = address(0)
 
@@ -149,13 +148,9 @@ class Forced(Retaining, SetAsideCase):
         self.assertEqual(shown_mail(self.cluster, ANN, "INBOX"), [])
 
 
-class Expiry(Retaining, Steps, ClusterCase):
-    def test_both_wait_for_the_upgrade_and_a_slip_of_the_unit_changes_nothing(self):
-        self.uses_etcd = True
-        self.roll_from_level_3(databases=1, users=1)
-        self.assert_refused("upgrade finish", "hold place", ANN)
-        self.assert_refused("upgrade finish", "expiry set", "--trash", "30d", "--junk", "never")
-        self.finish()
+class Expiry(Retaining, ClusterCase):
+    def test_a_slip_of_the_unit_changes_nothing(self):
+        self.start(databases=1, users=1).wait_healthy()
         for period, reason in [("30", "30d"), ("3m", "30d"), ("0d", "never"), ("30s", "--allow-short")]:
             self.assert_refused(reason, "expiry set", "--trash", period, "--junk", "never")
         self.assertEqual(self.run_ok("expiry").count("never expires"), 2)

@@ -58,15 +58,11 @@ class UnheardLevel(AccountSteps, Steps, ClusterCase):
             self.assertEqual(code, 503, text)
 
     def test_a_node_without_etcd_has_the_new_level_when_the_upgrade_is_finished(self) -> None:
-        self.start_older(databases=1, users=2)
+        self.start_older(databases=1, users=1)
         node, is_cut = self.cluster.nodes[-1], False
         self.filter_etcd(node, lambda _: is_cut)
         self.replace(self.cluster.nodes, CANDOR)
-        self.order("user delete", address(1))
         wait_until(lambda: '"ready":[1,2,3]' in str(self.etcd.contents()), "all nodes to be ready")
         is_cut = True
         self.cluster.nodes[0].admin("POST", "/v1/upgrade/finish")
-        # Only the new level allows this, and notes a cluster's first rename in etcd.
-        with self.assertRaisesRegex(AssertionError, "503 .*the coordinator is unavailable"):
-            node.admin("POST", f"/v1/users/{FIRST}/rename", {"to": address(1)})
-        self.cluster.nodes[0].admin("POST", f"/v1/users/{FIRST}/rename", {"to": address(1)})
+        self.assertEqual(node.admin("GET", "/v1/upgrade")["level"], self.new_level)

@@ -45,19 +45,6 @@ class Steps:
         self.old_level = self.upgrade()["level"]
         self.new_level = self.old_level + 1
 
-    def start_at_level_3(self, **options):
-        """As release 0.2.0 would. Such nodes link to the older build, but not to this one."""
-        with mock.patch.dict(os.environ, CANDOR_BUILD_LEVEL="3"), mock.patch("harness.cluster.CANDOR", str(BUILT)):
-            self.start(**options).wait_healthy()
-        self.assertEqual(self.upgrade()["level"], 3)
-        self.old_level, self.new_level = 3, 5
-
-    def roll_from_level_3(self, **options):
-        """All nodes run this build, in a cluster that is still at level 3. It needs etcd: `candor dev` stays old."""
-        self.start_at_level_3(**options)
-        for build in (OLDER, CANDOR):
-            self.replace(self.cluster.nodes, build)
-
     def upgrade(self):
         return self.cluster.living().admin("GET", "/v1/upgrade")
 

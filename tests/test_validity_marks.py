@@ -6,10 +6,9 @@ import shutil
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.cluster import CANDOR, address
+from harness.cluster import address
 from harness.system import in_parallel, wait_until
 from test_logins import set_auth
-from test_upgrades import Steps
 
 ANN, BOB, LATE = address(0), address(1), "late@example.test"
 LOW, HIGH = 1_000_000_000, 3_000_000_000
@@ -138,15 +137,3 @@ class Restored(ArchiveCase, Migrations):
         with contextlib.closing(self.cluster.living().imap(ANN)) as session:
             for command in commands:
                 self.assertEqual(session.run(command).status, "OK")
-
-
-class Upgraded(AccountSteps, Steps, ClusterCase):
-    def test_a_rename_is_above_every_name_that_may_have_been_freed_before_the_upgrade(self) -> None:
-        self.start_older(databases=1, users=2)
-        self.order("user rename", ANN, "first@example.test")
-        shown = self.validity("first@example.test")
-        self.order("user rename", "first@example.test", "second@example.test")
-        self.replace(self.cluster.nodes, CANDOR)
-        self.finish()
-        self.order("user rename", BOB, LATE)
-        self.assertGreater(self.validity(LATE), shown)

@@ -61,14 +61,18 @@ def new_etcd() -> Etcd:
     return Etcd(HOME, SimpleNamespace(address="127.0.0.1", namespace=Namespace()))
 
 
-def start_from_configs(cluster: Cluster) -> None:
-    """As on real hosts: nothing rewrites the earlier release's configs."""
+def load_configs(cluster: Cluster) -> None:
+    """As on real hosts: nothing rewrites the earlier release's configs. No node is started."""
     description = json.loads((cluster.dir / "cluster.json").read_text())
     for entry in description["nodes"]:
         entry["command"][0] = CANDOR
         cluster.nodes.append(Node(entry, HOME, description["admin_token"]))
     for node in cluster.nodes:
         node.pid = 0
+
+
+def start_from_configs(cluster: Cluster) -> None:
+    load_configs(cluster)
     for node in cluster.nodes:
         node.start()
 

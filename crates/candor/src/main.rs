@@ -21,15 +21,10 @@ const VERSION: &str = concat!(
 );
 
 /// The highest format level. The tests' stand-in for an earlier release has a lower one.
-fn level() -> anyhow::Result<u64> {
-    if !cfg!(feature = "previous-level") {
-        return Ok(candor_mail::LEVEL);
-    }
-    Ok(std::env::var("CANDOR_BUILD_LEVEL").map_or(Ok(candor_mail::LEVEL - 1), |it| it.parse())?)
-}
+const LEVEL: u64 = candor_mail::LEVEL - cfg!(feature = "previous-level") as u64;
 
 fn run() -> anyhow::Result<()> {
-    let (version, level) = (VERSION.to_owned(), level()?);
+    let (version, level) = (VERSION.to_owned(), LEVEL);
     candor_cluster::Build { version, level }.declare();
     #[cfg(feature = "sabotage")]
     sabotage::switch_on()?;

@@ -243,10 +243,6 @@ impl Databases for &World {
         self.state().databases
     }
 
-    fn level(&self) -> u64 {
-        candor_mail::LEVEL
-    }
-
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
         (database.0 == 0).then_some(SlotRange::ALL)
     }

@@ -2,7 +2,6 @@
 
 mod archive;
 mod clocks;
-mod converting;
 mod damage;
 mod deposed_actives;
 mod diverged;

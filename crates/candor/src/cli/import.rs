@@ -10,8 +10,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use candor_admin_api::import::{Imported, Lines, MAX_ENTRIES};
-use candor_admin_api::upgrade::Upgrade;
-use candor_admin_api::users::UNUSUAL_HASHES_LEVEL;
 use candor_login::Secret;
 use candor_login::passwd_file::{self, BadLine, Defaults, PasswdFile};
 use candor_process::{complain, say};
@@ -41,8 +39,6 @@ pub struct Import {
     // and it has no journal entry: see docs/operating/accounts.md.
     #[arg(long)]
     skip_bad_lines: bool,
-    #[arg(skip)]
-    refuses_unusual_hashes: bool,
 }
 
 #[derive(Default)]
@@ -65,14 +61,9 @@ impl Part {
 }
 
 impl Import {
-    pub async fn run(mut self, client: &Client) -> anyhow::Result<()> {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let mut parts =
             (self.deal()).with_context(|| format!("cannot read {}", self.file.display()))?;
-        if self.has_unusual_hash(&mut parts)? {
-            let upgrade: Upgrade = client.read(&["upgrade"], &()).await?;
-            // Zero is from a node that has not heard the level yet.
-            self.refuses_unusual_hashes = (1..UNUSUAL_HASHES_LEVEL).contains(&upgrade.level);
-        }
         let mut tally = self.check(&mut parts)?;
         let outcome = self.send_all(client, parts, &mut tally).await;
         let Tally {
@@ -111,25 +102,7 @@ impl Import {
             let (number, line) = line.split_once(' ').expect("`deal` wrote it");
             (number.parse().expect("`deal` wrote it"), line)
         });
-        let mut file = PasswdFile::of_lines(lines, &self.defaults);
-        if self.refuses_unusual_hashes {
-            file.refuse_unusual_hashes();
-        }
-        file
-    }
-
-    fn has_unusual_hash(&self, parts: &mut [Part]) -> anyhow::Result<bool> {
-        for part in parts {
-            if self
-                .parse(&part.read()?)
-                .entries
-                .iter()
-                .any(|it| it.secret.is_unusual_hash())
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        PasswdFile::of_lines(lines, &self.defaults)
     }
 
     fn check(&self, parts: &mut [Part]) -> anyhow::Result<Tally> {

@@ -57,6 +57,11 @@ fn render(upgrade: &Upgrade) -> String {
 }
 
 fn next_step(upgrade: &Upgrade) -> String {
+    if candor_mail::is_too_old_to_serve(upgrade.level) {
+        return "Mail waits, since this release does not serve at that level. The nodes raise it once all \
+                of them are up, and every database is online. See `candor status`."
+            .into();
+    }
     let is_new = |node: &&NodeStatus| node.build_level > Some(upgrade.level);
     let (new, old): (Vec<_>, Vec<_>) = upgrade.nodes.iter().partition(is_new);
     let (behind, unknown) = (

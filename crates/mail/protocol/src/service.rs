@@ -53,24 +53,6 @@ pub trait MailService: Clone + Send + Sync + 'static {
         candor_mail::LEVEL
     }
 
-    /// Whether the account may have records of that level. This node may not have heard of it yet,
-    /// so its database has the last word.
-    fn has_reached(
-        &self,
-        level: u64,
-        account: &Address,
-    ) -> impl Future<Output = Result<bool, Refusal>> + Send {
-        async move {
-            if self.level() >= level {
-                return Ok(true);
-            }
-            match Box::pin(self.ask(account, Operation::Query(candor_mail::Query::Level))).await? {
-                Answer::Level(reached) => Ok(reached >= level),
-                _ => Err(Refusal::Unavailable),
-            }
-        }
-    }
-
     /// Refuses while a forcing or a restore may have undone an order that locked somebody out of the
     /// account. The default suits a service that never goes back.
     fn require_no_undone_lockout(

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use candor_mail::{Answer, Change, INBOX, Query, Uid, UidValidity};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{self, Kept, WITHHELD, WITHHELD_LEVEL};
+use candor_protocol::pop3::uidls::{self, Kept, WITHHELD};
 
 use crate::imap::{Credentials, Server, Stream};
 use crate::lines::{Lines, refused};
@@ -291,14 +291,7 @@ impl<S: MailService> Account<S> {
         }
         let missing = wanted.len();
         // After the cut-over, POP3 may lack a message because the source is being purged.
-        if !is_cut_over
-            && missing == 0
-            && is_told_by_a_keyword(&all, &unnamed)
-            && matches!(
-                self.query(Query::Level).await?,
-                Answer::Level(WITHHELD_LEVEL..)
-            )
-        {
+        if !is_cut_over && missing == 0 && is_told_by_a_keyword(&all, &unnamed) {
             let withheld = std::mem::take(&mut unnamed).into_iter();
             kept.extend(withheld.map(|uid| (uid, WITHHELD.into())));
         }

@@ -7,8 +7,6 @@ use candor_mail::{HandoverStep, MAX_PURGED_ACCOUNTS, SlotRange, SlotTable};
 use crate::mover::{Party, Result, Urgency};
 use crate::{Databases, MoveError, Mover};
 
-const LEVEL_OF_PURGING_KEPT: u64 = 5;
-
 impl<D: Databases> Mover<D> {
     /// Only where the owner remembers the deletion, and no longer has that account.
     pub(crate) async fn erase_deleted(
@@ -19,7 +17,7 @@ impl<D: Databases> Mover<D> {
     ) -> Result<()> {
         let (urgency, slots) = (Urgency::Background, &[slots]);
         let deleted = self.list(owner.id, urgency, slots, true).await?;
-        if deleted.is_empty() || self.0.level() < LEVEL_OF_PURGING_KEPT {
+        if deleted.is_empty() {
             return Ok(());
         }
         let gone = &deleted - &self.list(owner.id, urgency, slots, false).await?;

@@ -28,9 +28,6 @@ pub use plan::{Scope, SlotPlan};
 pub trait Databases: Sync {
     fn count(&self) -> u32;
 
-    /// The cluster's format level.
-    fn level(&self) -> u64;
-
     /// The slots that the cluster's layout gives it. A database that was added has none.
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange>;
 

@@ -24,8 +24,6 @@ const MOVES_AT_ONCE: usize = 16;
 const MAX_REPAIR_ROUNDS: usize = 16;
 /// Longer than a sender repeats a change. Its receipt's answer needs the account's listing.
 const KEEP_AT_LEAST: Duration = Duration::from_secs(11);
-const HANDOVER_LEVEL: u64 = 3;
-const LEVEL_OF_SETTLING_AT_SKIPS: u64 = 5;
 
 pub struct Mover<D>(pub D);
 
@@ -200,17 +198,11 @@ impl<D: Databases> Mover<D> {
     }
 
     async fn mark_settled(&self, party: Party) -> Result<()> {
-        let order = match self.0.level() >= LEVEL_OF_SETTLING_AT_SKIPS {
-            true => SlotOrder::SettleAt { skips: party.skips },
-            false => SlotOrder::Settle,
-        };
+        let order = SlotOrder::SettleAt { skips: party.skips };
         self.order(party, order).await
     }
 
     async fn create_table(&self, party: Party, is_settled: bool) -> Result<()> {
-        // It may have been set back to before the cluster's upgrade.
-        let raise = Operation::Change(Change::RaiseLevel { to: HANDOVER_LEVEL });
-        self.ask(party.id, Urgency::Prompt, raise).await?;
         let (database, own) = (party.id, self.0.first_slots(party.id));
         let create = SlotOrder::Create {
             database,

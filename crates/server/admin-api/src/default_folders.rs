@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use candor_cluster::{OrderedFolder, Orders};
-use candor_mail::{DEFAULT_FOLDERS_LEVEL, DefaultFolder, canonical_name, check_default_folders};
+use candor_mail::{DefaultFolder, canonical_name, check_default_folders};
 use serde::{Deserialize, Serialize};
 
 use crate::error::parse_body;
@@ -51,10 +51,6 @@ pub(crate) async fn set(State(admin): Shared, body: Bytes) -> Result<StatusCode,
     let DefaultFolders { folders } = parse_body(&body)?;
     parse(&folders)?;
     admin.host().await_level().await?;
-    if admin.host().level() < DEFAULT_FOLDERS_LEVEL {
-        let why = "older nodes know no default folders; run `candor upgrade finish` first";
-        return Err(ApiError::BadRequest(why.into()));
-    }
     let change = |orders: &mut Orders| {
         let order = orders.members.default_folders.get_or_insert_default();
         if order.folders != folders {

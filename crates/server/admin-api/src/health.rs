@@ -41,6 +41,10 @@ pub(super) async fn readiness(State(admin): Shared) -> (StatusCode, String) {
             "this node is stopping\n".into(),
         );
     }
+    if !host.has_served_level() {
+        let reason = "this node waits for the cluster's format level; see `candor upgrade`\n";
+        return (StatusCode::SERVICE_UNAVAILABLE, reason.into());
+    }
     if let Some(suspect) = host.suspects().get(&host.me()) {
         let reason = format!("this node is suspected: {}\n", suspect.evidence);
         return (StatusCode::SERVICE_UNAVAILABLE, reason);

@@ -5,7 +5,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Address, Answer, Change, Operation, Query, RETENTION_LEVEL, Refusal};
+use candor_mail::{Address, Answer, Change, Operation, Query, Refusal};
 use candor_mail::{RetentionAnswer, RetentionChange, RetentionQuery};
 use candor_protocol::MailService;
 use futures_util::{StreamExt, stream};
@@ -59,23 +59,13 @@ impl Admin {
             answer => Ok(answer.map(drop)?),
         }
     }
-
-    pub(super) async fn require_retention_level(&self) -> Result<(), ApiError> {
-        self.host().await_level().await?;
-        match self.host().level() >= RETENTION_LEVEL {
-            true => Ok(()),
-            false => Err(ApiError::BadRequest(
-                "run `candor upgrade finish` first".into(),
-            )),
-        }
-    }
 }
 
 pub(super) async fn place(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.require_retention_level().await?;
+    admin.host().await_level().await?;
     admin.note_first_hold().await?;
     let change = Change::Retention(RetentionChange::PlaceHold);
     users::edit(&admin, &address, change).await?;
@@ -98,7 +88,7 @@ pub(super) async fn release(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.require_retention_level().await?;
+    admin.host().await_level().await?;
     let change = Change::Retention(RetentionChange::ReleaseHold);
     users::edit(&admin, &address, change).await
 }
@@ -107,7 +97,7 @@ pub(super) async fn show(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<Json<Hold>, ApiError> {
-    admin.require_retention_level().await?;
+    admin.host().await_level().await?;
     let (address, query) = (
         address.parse()?,
         Query::Retention(RetentionQuery::HeldSince),
@@ -124,7 +114,7 @@ pub(super) async fn show(
 
 /// It reads every database's directory, and no mailbox.
 pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> {
-    admin.require_retention_level().await?;
+    admin.host().await_level().await?;
     let was_growing = admin.may_be_growing().await;
     let (host, mut all) = (admin.host(), Holds::default());
     let databases = admin.all_databases().await?;

@@ -59,13 +59,6 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
         let bad = Vec::from_iter(file.bad_lines.iter().map(ToString::to_string)).join("; ");
         return Err(ApiError::BadRequest(format!("nothing was imported: {bad}")));
     }
-    for Entry {
-        address, secret, ..
-    } in &file.entries
-    {
-        let refuse = |why| ApiError::BadRequest(format!("nothing was imported: {address}: {why}"));
-        admin.require_known_to_all_nodes(secret).map_err(refuse)?;
-    }
     let mut imported = Imported {
         ignored_fields: file.ignored.into_iter().map(String::from).collect(),
         ..Imported::default()

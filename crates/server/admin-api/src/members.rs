@@ -16,7 +16,6 @@ use super::{Admin, ApiError, Shared};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
-const SERIALS_LEVEL: u64 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Added {
@@ -81,7 +80,7 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
         };
         let is_new = orders.members.added.insert(id, member.clone()).is_none();
-        if !is_new && orders.levels.cluster >= SERIALS_LEVEL {
+        if !is_new {
             let new = token
                 .iter()
                 .map(|it| token_hash(id, it).1)

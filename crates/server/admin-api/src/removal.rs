@@ -17,7 +17,6 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::events::VOUCHING_LEVEL;
 use super::old_copies::databases_that_may_have_left;
 use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
@@ -53,11 +52,6 @@ async fn lasting_access(admin: &Admin, node: NodeId, has_new_token: bool) -> Opt
     }
     if admin.overseer.has_own_token() && !admin.events.is_shared_token_in_use(node).await {
         return None;
-    }
-    if admin.host().level() < VOUCHING_LEVEL {
-        return Some(
-            "its admin_token is the one that all nodes share. Run `candor upgrade finish`, or give each node its own",
-        );
     }
     (!has_new_token && !unrevoked_shared_tokens(admin).await.is_empty()).then_some(
         "its admin_token is the one that all nodes share. Repeat this with --accept-shared-secrets, \
@@ -231,12 +225,7 @@ pub(super) async fn remove(
         removed: known.removed.clone(),
         ..known.tokens()
     };
-    // An older release cannot be asked.
-    let asked = match host.level() < VOUCHING_LEVEL {
-        true => vec![host.me()],
-        false => host.nodes().to_vec(),
-    };
-    match admin.events.have_saved(&asked, &news).await {
+    match admin.events.have_saved(&host.nodes(), &news).await {
         lacking if lacking.is_empty() => Ok((StatusCode::OK, Json(orders))),
         lacking => Err(ApiError::RemovalUnsaved(
             node,

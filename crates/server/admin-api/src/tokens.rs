@@ -1,7 +1,7 @@
 //! Tokens with a name and a role. Their hashes are part of the `Membership`, so every node saves them,
 //! and a coordinator that was restored gets the revocations back.
 //!
-//! From level 5 on a hash is stored after the *seal* of the operator's token that made it, and counts
+//! A hash is stored after the *seal* of the operator's token that made it, and counts
 //! only while the configs have that token. So whoever stole it keeps nothing once it is replaced.
 //! Older ones get the seal of the day on which the upgrade was finished.
 
@@ -21,8 +21,6 @@ use crate::routes::{Holder, Role};
 use crate::{Admin, ApiError, Shared};
 
 pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
-const TOKENS_LEVEL: u64 = 4;
-const SEALS_LEVEL: u64 = 5;
 const PREFIX: &str = "candor_";
 const MIN_SECRET_DIGITS: usize = 32;
 const MAX_NAME_BYTES: usize = 64;
@@ -176,10 +174,7 @@ pub(crate) fn seal_older_tokens(admin: &Admin, orders: &mut Orders) {
     orders.recall(&admin.overseer.membership());
     let members = &mut orders.members;
     let has_unsealed = members.named_tokens.keys().any(|it| !it.contains('_'));
-    if orders.levels.cluster >= SEALS_LEVEL
-        && has_unsealed
-        && members.seal_of_older_tokens.is_none()
-    {
+    if has_unsealed && members.seal_of_older_tokens.is_none() {
         members.seal_of_older_tokens = admin.overseer.operator_seals().into_iter().next();
     }
 }
@@ -242,8 +237,8 @@ pub(crate) async fn add(
     let insert = |orders: &mut Orders| {
         orders.recall(&known);
         let key = match seals.first() {
-            Some(seal) if orders.levels.cluster >= SEALS_LEVEL => sealed(seal, &hash),
-            _ => hash.clone(),
+            Some(seal) => sealed(seal, &hash),
+            None => hash.clone(),
         };
         let members = &mut orders.members;
         if [&key, &hash]
@@ -251,11 +246,6 @@ pub(crate) async fn add(
             .any(|it| members.named_tokens.contains_key(*it))
         {
             return Ok(());
-        }
-        if orders.levels.cluster < TOKENS_LEVEL {
-            refuse(
-                "older nodes would not know the token; run `candor upgrade finish` first".into(),
-            )?;
         }
         if valid(members, &seals).any(|it| it.name == new.name) {
             return Err(ApiError::TokenExists(new.name.clone()));

@@ -7,7 +7,6 @@ use axum::http::{Extensions, HeaderMap, StatusCode};
 use candor_mail::{AccountId, Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
-use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -42,8 +41,8 @@ pub(super) async fn call(
     }
     let (call, rest) = postcard::take_from_bytes(&body).ok().unzip();
     let expected: Option<Holder> = rest.and_then(|it| postcard::from_bytes(it).ok().flatten());
-    let call = call.and_then(|it| Some((terms_of(&it)?, it)));
-    let ((kind, least_level), operation) =
+    let call = call.and_then(|it| Some((kind_of(&it)?, it)));
+    let (kind, operation) =
         call.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
     if let Operation::Change(Change::GiveUp { folder, uid }) = &operation {
         tracing::warn!("asked to give up UID {} in {folder:?} of {address}", uid.0);
@@ -52,11 +51,6 @@ pub(super) async fn call(
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
     admin.host().await_level().await?;
-    if admin.host().level() < least_level {
-        return Err(ApiError::BadRequest(
-            "run `candor upgrade finish` first".into(),
-        ));
-    }
     let mut notes = Extensions::new();
     if let Some(kind) = kind {
         notes.insert(kind);
@@ -107,9 +101,6 @@ async fn keep_validities_rising(
         }) => Some(*uid_validity),
         _ => return Ok(()),
     };
-    if admin.host().level() < candor_mail::VALIDITY_MARKS_LEVEL {
-        return Ok(());
-    }
     let Some(account) = admin.meaning(name).await?.into_account() else {
         return Ok(());
     };
@@ -123,14 +114,14 @@ async fn keep_validities_rising(
     }
 }
 
-/// `None` unless a transfer may make this call. Otherwise its kind, and the level that it needs.
+/// `None` unless a transfer may make this call. Otherwise its kind.
 /// A change without a kind is an order of its own, and so always leaves an event.
-fn terms_of(operation: &Operation) -> Option<(Option<TransferCall>, u64)> {
+fn kind_of(operation: &Operation) -> Option<Option<TransferCall>> {
     let (reading, copying) = (Some(TransferCall::Reading), Some(TransferCall::Copying));
     Some(match operation {
         Operation::Query(query) => match query {
-            Query::Uidls { .. } => (reading, KEPT_UIDLS_LEVEL),
-            Query::Names { .. }
+            Query::Uidls { .. }
+            | Query::Names { .. }
             | Query::Origins { .. }
             | Query::Inventory { .. }
             | Query::Messages { .. }
@@ -144,25 +135,24 @@ fn terms_of(operation: &Operation) -> Option<(Option<TransferCall>, u64)> {
             | Query::Hidden { .. }
             | Query::HiddenContent { .. }
             | Query::Level
-            | Query::Salvage(_) => (reading, 0),
+            | Query::Salvage(_) => reading,
             _ => return None,
         },
         Operation::Change(Change::Transfer { step, .. }) => match step {
-            Step::DestroyHidden(_) => (None, candor_mail::DESTROY_HIDDEN_LEVEL),
-            Step::Unhide(_) => (None, 0),
-            _ => (copying, 0),
+            Step::DestroyHidden(_) | Step::Unhide(_) => None,
+            _ => copying,
         },
         Operation::Change(change) => match change {
-            Change::KeepUidls { .. } => (copying, KEPT_UIDLS_LEVEL),
-            Change::Upload { .. }
+            Change::KeepUidls { .. }
+            | Change::Upload { .. }
             | Change::EditScripts(_)
             | Change::Subscribe { .. }
             | Change::Unsubscribe { .. }
-            | Change::SetUses { .. } => (copying, 0),
+            | Change::SetUses { .. } => copying,
             Change::SetNamespace(_)
             | Change::GiveUp { .. }
             | Change::GiveUpRedirect { .. }
-            | Change::GiveUpHidden(_) => (None, 0),
+            | Change::GiveUpHidden(_) => None,
             _ => return None,
         },
     })

@@ -1,23 +1,25 @@
 //! Where an upgrade stands, and finishing it: `docs/operating/upgrading.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use candor_cluster::Orders;
+use candor_cluster::{Build, Orders};
 use candor_disk::DatabaseId;
-use candor_mail::{Answer, Change, Operation, Query, VALIDITY_MARKS_LEVEL};
+use candor_mail::{Answer, Change, LOWEST_SERVED_LEVEL, Operation, Query, is_too_old_to_serve};
 use candor_replica::NodeId;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::status::{DatabaseState, NodeStatus};
+use super::status::{ClusterStatus, DatabaseState, NodeStatus};
 use super::{Admin, ApiError, Shared};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const HEARING_TIMEOUT: Duration = Duration::from_secs(10);
 const HEARING_POLL_PAUSE: Duration = Duration::from_millis(100);
+const RAISING_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct Upgrade {
@@ -36,11 +38,56 @@ pub(super) async fn show(State(admin): Shared) -> Json<Upgrade> {
     Json(survey(&admin, admin.host().level()).await)
 }
 
-/// The swap in the coordinator decides. All that follows it happens by itself too, only later.
 pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiError> {
     let status = admin.status().await;
     let builds = status.nodes.iter().filter_map(|node| node.build_level);
     let level = builds.max().unwrap_or_default();
+    raise_cluster(&admin, &status, level).await?;
+    Ok(Json(survey(&admin, level).await))
+}
+
+/// Raises a cluster that an earlier release left below the lowest level at which mail is served.
+/// It ends this node instead if older nodes are serving that cluster, since they can finish their own upgrade.
+pub(super) async fn reach_served_level(admin: Arc<Admin>) {
+    let (host, mut last_problem) = (admin.host(), String::new());
+    while !host.has_served_level() {
+        sleep(RAISING_RETRY_PAUSE).await;
+        if !is_too_old_to_serve(host.level()) {
+            continue;
+        }
+        // This node's folder may be an old copy, or may have lost its note of the level.
+        let Ok(orders) = admin.coordinator.orders().await else {
+            continue;
+        };
+        let status = admin.status().await;
+        let known = status.nodes.iter().filter_map(|it| it.level);
+        let level = known.fold(orders.levels.cluster, u64::max);
+        if !is_too_old_to_serve(level) {
+            continue;
+        }
+        let is_older = |it: &&NodeStatus| it.build_level.is_some_and(|it| it < Build::this().level);
+        let older = Vec::from_iter(status.nodes.iter().filter(is_older).map(|it| it.id.0));
+        if !older.is_empty() {
+            return host.give_up(format!(
+                "the cluster is at format level {level}, at which this release serves no mail, and nodes \
+                 {older:?} run an older release. Start that release on this node again, run `candor \
+                 upgrade finish`, and then upgrade this node"
+            ));
+        }
+        // One node is enough to survey the accounts. It has to be up in any case.
+        let first = status.nodes.iter().find(|it| it.up);
+        if first.is_some_and(|it| it.id == host.me())
+            && let Err(error) = raise_cluster(&admin, &status, LOWEST_SERVED_LEVEL).await
+            && error.to_string() != last_problem
+        {
+            last_problem = error.to_string();
+            tracing::warn!("mail waits until the cluster has left format level {level}: {error}");
+        }
+    }
+}
+
+/// The swap in the coordinator decides. All that follows it happens by itself too, only later.
+async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Result<(), ApiError> {
     let refuse_if = |what: &str, applies: &dyn Fn(&NodeStatus) -> bool| {
         let nodes = Vec::from_iter(status.nodes.iter().filter(|it| applies(it)).map(|it| it.id));
         nodes
@@ -72,20 +119,20 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
             .map_err(|nodes| refusal(&nodes, "have not told the coordinator of their release yet"))
     };
     let finish = |orders: &mut Orders| {
-        raise(orders).map(|()| crate::tokens::seal_older_tokens(&admin, orders))
+        raise(orders).map(|()| crate::tokens::seal_older_tokens(admin, orders))
     };
     let mut trial = admin.coordinator.orders().await?;
     let before = admin.host().level().max(trial.levels.cluster);
     raise(&mut trial)?;
-    if before < VALIDITY_MARKS_LEVEL && level >= VALIDITY_MARKS_LEVEL {
+    if before < LOWEST_SERVED_LEVEL {
         admin.mark_upgrade_from(before).await?;
         admin.start_accounts_above_freed_names().await?;
     }
     admin.coordinator.change_orders(finish).await?;
-    ask_all(&admin, Operation::Change(Change::RaiseLevel { to: level })).await;
-    _ = timeout(HEARING_TIMEOUT, await_nodes(&admin, level)).await;
+    ask_all(admin, Operation::Change(Change::RaiseLevel { to: level })).await;
+    _ = timeout(HEARING_TIMEOUT, await_nodes(admin, level)).await;
     admin.host().renew_all_safeguards().await;
-    Ok(Json(survey(&admin, level).await))
+    Ok(())
 }
 
 /// Until no node that answers is below the level, so that what the operator does next holds on all.

@@ -20,7 +20,6 @@ use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
 const SHOW_TIMEOUT: Duration = Duration::from_secs(3);
-pub const UNUSUAL_HASHES_LEVEL: u64 = 5;
 /// Its digest is all zeros, so no password fits it. An account without any hash would be LDAP's to open.
 pub(crate) const LOCKED_HASH: &str = "{SSHA256}AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
 
@@ -87,19 +86,7 @@ impl Admin {
         }
     }
 
-    /// A node of an earlier release would call the right password wrong.
-    pub(super) fn require_known_to_all_nodes(&self, secret: &Secret) -> Result<(), &'static str> {
-        match self.host().level() < UNUSUAL_HASHES_LEVEL && secret.is_unusual_hash() {
-            true => Err("this form of password hash is taken only after `candor upgrade finish`"),
-            false => Ok(()),
-        }
-    }
-
     pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
-        if secret.is_unusual_hash() {
-            self.host().await_level().await?;
-        }
-        (self.require_known_to_all_nodes(&secret)).map_err(|why| Refusal::Invalid(why.into()))?;
         match secret {
             Secret::Clear(password) => self.passwords.hash(&password).await,
             Secret::Hashed(hash) => Ok(hash),

@@ -3,8 +3,8 @@
 use candor_cluster::{Orders, ValidityMarks};
 use candor_disk::DatabaseId;
 use candor_login::shown_validities;
-use candor_mail::{ALIASES_LEVEL, Address, Answer, Operation, Query, Refusal};
-use candor_mail::{UidValidity, VALIDITY_MARKS_LEVEL, ValidityMark};
+use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_mail::{UidValidity, ValidityMark};
 use candor_store::Epoch;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -12,6 +12,8 @@ use crate::fleet::give_order;
 use crate::{Admin, ApiError};
 
 const MAX_CALLS_AT_ONCE: usize = 64;
+/// Below this format level no account could be renamed.
+const ALIASES_LEVEL: u64 = 4;
 
 impl Admin {
     /// The nodes save it, and the archive gets it with the next upload.
@@ -63,9 +65,6 @@ impl Admin {
     /// An added database counts on from what its sources show, in a timeline that adds nothing.
     pub(crate) async fn mark_growth(&self) -> Result<(), ApiError> {
         let (host, mut highest) = (self.host(), ValidityMark::default());
-        if host.level() < VALIDITY_MARKS_LEVEL {
-            return Ok(());
-        }
         for database in host.layout().database_ids() {
             let query = Operation::Query(Query::ShownValidities);
             let Answer::ShownValidities(shown) = host.ask_database(database, query).await? else {

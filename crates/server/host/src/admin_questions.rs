@@ -8,8 +8,6 @@ use crate::Host;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
-const EVENTS_LEVEL: u64 = 4;
-
 pub type AdminAnswerer =
     Box<dyn Fn(Vec<u8>) -> Pin<Box<dyn Future<Output = Option<Vec<u8>>> + Send>> + Send + Sync>;
 
@@ -23,16 +21,8 @@ impl Host {
         );
     }
 
-    /// Not while an older node could delete an account and leave its events. A new node knows no level.
-    pub fn keeps_events(&self) -> bool {
-        !(1..EVENTS_LEVEL).contains(&self.level())
-    }
-
     /// The caller bounds the wait.
     pub async fn ask_admin(&self, node: NodeId, question: Vec<u8>) -> Option<Vec<u8>> {
-        if node != self.me() && self.level() < EVENTS_LEVEL {
-            return None;
-        }
         match self.ask(node, Question::Admin(question.into())).await {
             Response::Admin(answer) => Some(answer.into()),
             _ => None,

@@ -1,6 +1,6 @@
 //! Gives the cluster's default folders to every account that this node creates.
 
-use candor_mail::{Change, DEFAULT_FOLDERS_LEVEL, DefaultFolder, Operation, Request};
+use candor_mail::{Change, DefaultFolder, Operation, Request};
 
 use crate::Host;
 
@@ -15,7 +15,7 @@ impl Host {
             return None;
         };
         let folders = self.0.default_folders.lock().clone();
-        (!folders.is_empty() && self.level() >= DEFAULT_FOLDERS_LEVEL).then(|| {
+        (!folders.is_empty()).then(|| {
             Box::new(Request {
                 account: request.account.clone(),
                 operation: Operation::Change(Change::CreateAccountsWith(new.clone(), folders)),

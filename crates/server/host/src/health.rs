@@ -87,9 +87,7 @@ impl Host {
 
     fn act_on_health(&self, actions: HealthActions) {
         for (node, message) in actions.messages {
-            if message.is_known_at(self.level()) {
-                self.send(node, Frame::Health(message));
-            }
+            self.send(node, Frame::Health(message));
         }
         if actions.has_changed {
             // On a task of its own, since a busy copy must hold up neither a link nor the next tick.

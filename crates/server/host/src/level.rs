@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_cluster::{Build, CoordinatorError, Orders};
-use candor_mail::Refusal;
+use candor_mail::{LOWEST_SERVED_LEVEL, Refusal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -49,11 +49,22 @@ impl Host {
         self.0.level.rises.subscribe()
     }
 
-    /// A node that knows no level would answer as if no later feature were in use.
+    /// False until this node has heard of a level at which mail is served.
+    pub fn has_served_level(&self) -> bool {
+        self.level() >= LOWEST_SERVED_LEVEL
+    }
+
+    /// Clients' calls and operators' orders wait for such a level, and then get "try again".
     pub async fn await_level(&self) -> Result<(), Refusal> {
         let mut rises = self.level_rises();
-        let heard = timeout(FIRST_LEVEL_TIMEOUT, rises.wait_for(|()| self.level() > 0));
-        heard.await.map(drop).or(Err(Refusal::Unavailable))
+        let heard = rises.wait_for(|()| self.has_served_level());
+        let heard = timeout(FIRST_LEVEL_TIMEOUT, heard).await;
+        heard.map(drop).or(Err(Refusal::Unavailable))
+    }
+
+    /// Ends the node's process, for that reason.
+    pub fn give_up(&self, reason: String) {
+        self.0.fatal.send_replace(Some(reason));
     }
 }
 
@@ -95,8 +106,7 @@ pub(crate) async fn keep(host: Host) {
             continue;
         };
         if let Err(too_old) = reported {
-            host.0.fatal.send_replace(Some(too_old.to_string()));
-            return;
+            return host.give_up(too_old.to_string());
         }
         host.0.level.learn(orders.levels.cluster);
         tokio::select! {

@@ -55,13 +55,6 @@ impl Host {
         request: Request,
         mut caller: impl Caller,
     ) -> Result<Reply, Refusal> {
-        if let Operation::Change(change) = &request.operation
-            && change
-                .level_of_shortcut()
-                .is_some_and(|it| self.level() < it)
-        {
-            return Err(Refusal::Invalid("the upgrade is not finished".into()));
-        }
         match self.call_owner(&request, &mut caller).await {
             Err(Refusal::Moved { .. }) => {}
             result => return result,
@@ -94,7 +87,7 @@ impl Host {
         request: &Request,
         caller: &mut impl Caller,
     ) -> Result<Reply, Refusal> {
-        if self.level() == 0 {
+        if !self.has_served_level() {
             Box::pin(self.await_level()).await?;
         }
         let completed = self.with_default_folders(request);

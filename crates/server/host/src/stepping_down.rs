@@ -21,8 +21,6 @@ const CUT_OFF_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// After an outage the nodes do not all reach the coordinator again at the same moment.
 const CUT_OFF_LOOKS: u32 = 5;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// From this level on, every node answers [`Question::Record`].
-const RECORD_QUESTION_LEVEL: u64 = 5;
 
 /// What another node has read in the coordinator's record of a database.
 #[derive(Serialize, Deserialize)]
@@ -120,7 +118,7 @@ pub(crate) async fn yield_while_cut_off(host: Host) {
     loop {
         candor_cluster::sleep_aligned(CUT_OFF_LOOK_INTERVAL).await;
         let earlier = std::mem::take(&mut looks);
-        if host.0.coordinator.is_reachable() || host.level() < RECORD_QUESTION_LEVEL {
+        if host.0.coordinator.is_reachable() {
             continue;
         }
         let stuck = stuck_actives(&host);

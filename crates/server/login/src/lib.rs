@@ -20,7 +20,7 @@ use candor_protocol::MailService;
 
 pub use authorities::Authorities;
 pub use gate::{Gate, Master, Visitor};
-pub use names::{Meaning, NamedAccount, retire_name, shown_validities, too_early_to_change_hands};
+pub use names::{Meaning, NamedAccount, retire_name, shown_validities};
 pub use passwords::{Passwords, Undecided, Verdict};
 pub use peers::start_keepers;
 pub use pool::Rank;

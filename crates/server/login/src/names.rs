@@ -1,10 +1,8 @@
 //! What an address stands for.
 
-use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Operation, Profile, Query, Refusal};
-use candor_mail::{Change, NAME_FLOORS_LEVEL, NameEdit, ShownValidities};
+use candor_mail::{Address, Alias, Answer, Operation, Profile, Query, Refusal};
+use candor_mail::{Change, NameEdit, ShownValidities};
 use candor_protocol::MailService;
-
-use crate::read_record;
 
 pub struct NamedAccount {
     /// The one that it was created with. Calls and events go by this, whatever its name is.
@@ -34,21 +32,8 @@ pub enum Meaning {
 impl Meaning {
     /// An address that is no alias takes one call.
     pub async fn of(service: &impl MailService, address: &Address) -> Result<Self, Refusal> {
-        let answer = match service.has_reached(ALIASES_LEVEL, address).await? {
-            true => {
-                service
-                    .ask(address, Operation::Query(Query::Profile(None)))
-                    .await
-            }
-            false => read_record(service, address).await.map(|it| {
-                Answer::Profile(Box::new(Profile {
-                    account: it.account,
-                    access: it.access,
-                    incarnation: it.incarnation,
-                    naming: Default::default(),
-                }))
-            }),
-        };
+        let query = Operation::Query(Query::Profile(None));
+        let answer = service.ask(address, query).await;
         let named = |address: &Address, profile| NamedAccount {
             first_address: address.clone(),
             profile,
@@ -99,20 +84,11 @@ pub async fn retire_name(
     if alias.claimed_at.is_none() {
         return Ok(());
     }
-    if service.level() < NAME_FLOORS_LEVEL {
-        return Err(too_early_to_change_hands(name));
-    }
     let highest = shown_validities(service, &alias.account)
         .await?
         .by_any_account;
     let retire = Operation::Change(Change::EditNames(NameEdit::Retire { highest }));
     service.ask(name, retire).await.map(drop)
-}
-
-pub fn too_early_to_change_hands(name: &Address) -> Refusal {
-    Refusal::Invalid(format!(
-        "{name} has been a login name, and can change hands only after `candor upgrade finish`"
-    ))
 }
 
 pub async fn shown_validities(

@@ -20,7 +20,7 @@ async fn main() -> anyhow::Result<()> {
         log: false,
         ..Settings::default()
     };
-    let recorder = Recorder::start(1, folder.as_ref(), &settings, || true)?;
+    let recorder = Recorder::start(1, folder.as_ref(), &settings)?;
     let queue = &recorder.queues[0].1;
     let client = Client {
         protocol: "lmtp",

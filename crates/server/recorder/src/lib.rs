@@ -39,13 +39,8 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Call it once, inside the runtime. The history takes events only while `may_store` says so.
-    pub fn start(
-        node: u32,
-        data_folder: &Path,
-        settings: &Settings,
-        may_store: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> anyhow::Result<Self> {
+    /// Call it once, inside the runtime.
+    pub fn start(node: u32, data_folder: &Path, settings: &Settings) -> anyhow::Result<Self> {
         let new_queue = || Arc::new(Queue::new(QUEUE_BYTES));
         let (mut queues, mut subscribers) = (Vec::new(), Vec::new());
         let mut subscribe = |name, queue: &Arc<Queue>, kinds| {
@@ -77,12 +72,7 @@ impl Recorder {
             bytes: settings.history_mib << 20,
             age: Duration::from_hours(24 * settings.history_days),
         };
-        let history = Arc::new(EventHistory::new(
-            folder,
-            bounds,
-            queue,
-            Box::new(may_store),
-        ));
+        let history = Arc::new(EventHistory::new(folder, bounds, queue));
         let writer = history.clone();
         repeat("events-history", move || writer.work())?;
         let save_interval = Duration::from_secs(settings.save_logins_every_seconds);

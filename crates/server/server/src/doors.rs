@@ -129,11 +129,7 @@ impl Doors {
         memory_shares::keep_dividing(service.host.clone(), budget.clone(), config.cache_bytes())?;
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
-        let host = service.host.clone();
-        let recorder =
-            Recorder::start(config.node.0, &config.data_dir, &config.events, move || {
-                host.keeps_events()
-            })?;
+        let recorder = Recorder::start(config.node.0, &config.data_dir, &config.events)?;
         shutdown.recorder.get_or_init(|| recorder.clone());
         let admin = Admin {
             events: Events::start(&service, overseer.clone(), recorder, &config.data_dir),

@@ -11,8 +11,6 @@ use candor_host::Host;
 use candor_tls::TicketKeys;
 use tokio::time::{Instant, sleep};
 
-const SHARED_TICKETS_LEVEL: u64 = 4;
-const COUNTED_REMOVALS_LEVEL: u64 = 5;
 /// It doubles, so that a node that has just started soon has the keys.
 const FIRST_SWAP_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SWAP_INTERVAL: Duration = Duration::from_secs(60);
@@ -51,10 +49,8 @@ pub fn share(keys: TicketKeys, host: Host, keepers: Arc<Keepers>) {
                 continue;
             }
             (interval, swapped_at) = ((2 * interval).min(MAX_SWAP_INTERVAL), Instant::now());
-            if shared.host.level() >= SHARED_TICKETS_LEVEL {
-                let lists = keepers.swap_ticket_keys(shared.list()).await;
-                lists.iter().for_each(|list| shared.merge(list));
-            }
+            let lists = keepers.swap_ticket_keys(shared.list()).await;
+            lists.iter().for_each(|list| shared.merge(list));
         }
     });
 }
@@ -64,7 +60,7 @@ impl Shared {
     fn note_removals(&self) -> MutexGuard<'_, u32> {
         let mut known = self.removals.lock().expect("no holder panics");
         let present = self.host.removals() as u32;
-        if self.host.level() >= COUNTED_REMOVALS_LEVEL && *known != present {
+        if *known != present {
             *known = present;
             self.keys.forget_all();
         }

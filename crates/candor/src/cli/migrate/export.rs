@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::bail;
-use candor_admin_api::status::ClusterStatus;
 use candor_mail::{AccountPart, Address, Gap};
 use candor_process::say;
 use candor_transfer::maildir::{Draft, MaildirSource};
@@ -24,14 +23,13 @@ pub struct Export {
 
 impl Export {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let status: ClusterStatus = client.read(&["status"], &()).await?;
         let (mut account, progress) = (
             remote::account(client, 0, self.address.clone()),
             Progress::default(),
         );
         let work = async {
             let draft = Draft::begin(&self.target)?;
-            let mut parts = Parts::begin(account.clone(), &status).await?;
+            let mut parts = Parts::begin(account.clone()).await?;
             let outcome = draft.write_folders(&mut account, &progress).await?;
             let strictness = Strictness {
                 reads_all: false,

@@ -394,12 +394,11 @@ impl Migration {
             | AccountPart::HiddenMail
             | AccountPart::HeldMail => Ok(Vec::new()),
             AccountPart::Uidls => {
-                let mut left_out = Vec::new();
                 if let (Origin::Maildir(pattern), false) = (&self.origin, is_dry_run) {
-                    left_out.extend(bring_uidls(entry.maildir(pattern), account).await?);
+                    bring_uidls(entry.maildir(pattern), account).await?;
                 }
-                left_out.extend(self.extras.bring_uidls(login, account, is_dry_run).await?);
-                Ok(left_out)
+                let left_out = self.extras.bring_uidls(login, account, is_dry_run).await?;
+                Ok(Vec::from_iter(left_out))
             }
             AccountPart::Scripts => {
                 (self.extras.bring_scripts(entry, login, account, is_dry_run)).await

@@ -1,10 +1,8 @@
 //! What `candor user export` and `candor user salvage` do with each part of an account, beside its folders.
 
-use candor_admin_api::status::ClusterStatus;
 use candor_mail::{AccountPart, Fate, Gap, HiddenMessage, Namespace, Redirect, Uses, can_expire};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
-use candor_protocol::pop3::uidls::KEPT_UIDLS_LEVEL;
 use candor_transfer::maildir::{Draft, add_to_inbox, add_uidls};
 use candor_transfer::{Account, EXPORTED_HOME, Result, Unsent};
 
@@ -13,7 +11,6 @@ use crate::cli::words::count;
 
 pub struct Parts<S> {
     account: Account<S>,
-    may_have_uidls: bool,
     unsent: Vec<Unsent>,
     /// What could be listed of the mail that passes have hidden and holds have kept.
     pub hidden: Vec<HiddenMessage>,
@@ -22,10 +19,9 @@ pub struct Parts<S> {
 
 impl<S: MailService> Parts<S> {
     /// Before the folders are read, since mail moves into them from the outbox and from among the hidden.
-    pub async fn begin(account: Account<S>, status: &ClusterStatus) -> Result<Self> {
+    pub async fn begin(account: Account<S>) -> Result<Self> {
         let mut parts = Self {
             account,
-            may_have_uidls: (status.nodes.iter()).any(|it| it.level >= Some(KEPT_UIDLS_LEVEL)),
             unsent: Vec::new(),
             hidden: Vec::new(),
             gaps: Vec::new(),
@@ -100,7 +96,7 @@ impl<S: MailService> Parts<S> {
                 }
             }
             AccountPart::Uidls => {
-                if self.may_have_uidls && add_uidls(draft, &self.account).await? {
+                if add_uidls(draft, &self.account).await? {
                     let what = "Dovecot must have the pop3_deleted_flag of the server that this account came from";
                     note(Fate::Elsewhere, what.into());
                 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use candor_admin_api::status::ClusterStatus;
 use candor_mail::{AccountPart, Change, Fate, Gap, HiddenMessage, ModSeq};
 use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
 use candor_process::say;
@@ -62,7 +61,6 @@ struct Readable {
 
 impl Salvage {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let status: ClusterStatus = client.read(&["status"], &()).await?;
         let mut source = Readable {
             account: Account::new(Impatient(Remote::new(client, 0)), self.address.clone()),
             folder: String::new(),
@@ -73,7 +71,7 @@ impl Salvage {
             lost_messages: BTreeMap::new(),
         };
         let (draft, progress) = (Draft::begin(&self.target)?, Progress::default());
-        let mut parts = Parts::begin(source.account.clone(), &status).await?;
+        let mut parts = Parts::begin(source.account.clone()).await?;
         let work = draft.write_folders(&mut source, &progress);
         let outcome = showing(&progress_bar(), &progress, work).await?;
         for &part in AccountPart::ALL {

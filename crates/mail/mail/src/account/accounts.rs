@@ -11,7 +11,7 @@ use crate::folder::validity;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Listing, level};
+use crate::schema::Listing;
 use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota, UidValidity};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
@@ -44,8 +44,6 @@ pub(crate) fn create(
 
     graveyard::back_up(pages)?;
     let inbox = next_inbox(pages, now)?;
-    let first_skips = u64::from(level::allows(pages, crate::OBJECT_IDS_LEVEL)?) * now.skips;
-    let salts_first_folders = level::allows(pages, crate::FOLDER_SALTS_LEVEL)?;
     let mut created = 0;
     for (address, account) in new {
         if directory::find_any(pages, address)?.is_none() {
@@ -57,8 +55,8 @@ pub(crate) fn create(
                 summaries: None,
                 legal_hold: None,
                 oldest_arrivals: None,
-                first_skips,
-                salts_first_folders,
+                first_skips: now.skips,
+                salts_first_folders: true,
                 password_changes: 0,
                 timeline: now.timeline,
                 access: Access::default(),

@@ -5,9 +5,9 @@ use candor_store::{Epoch, PAGE_BYTES, ReadPages, WritePages};
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former, name_changes};
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Listing, level, records};
-use crate::{ALIASES_LEVEL, AccountId, Address, AddressUse, Alias, Answer, NameEdit, Profile};
-use crate::{NAME_FLOORS_LEVEL, Refusal, Request};
+use crate::schema::{Listing, records};
+use crate::{AccountId, Address, AddressUse, Alias, Answer, NameEdit, Profile};
+use crate::{Refusal, Request};
 
 impl Listing {
     pub fn into_use(self) -> AddressUse {
@@ -78,15 +78,6 @@ pub(crate) fn edit(
     edit: &NameEdit,
     now: Time,
 ) -> Result<Answer> {
-    let needed = match edit {
-        NameEdit::Retire { .. } | NameEdit::Renumber { .. } => NAME_FLOORS_LEVEL,
-        // A restore may have gone back to any level, and this stores nothing new.
-        NameEdit::RaiseAbove { .. } => 0,
-        _ => ALIASES_LEVEL,
-    };
-    if !level::allows(pages, needed)? {
-        return Err(Stop::invalid("run `candor upgrade finish` first"));
-    }
     match edit {
         NameEdit::SwapAlias { from, to } => swap(pages, address, from, to)?,
         NameEdit::ExpectAliases | NameEdit::SetName { .. } => edit_naming(pages, address, edit)?,

@@ -8,12 +8,11 @@ use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Former, LastValidity, Line, Listing, Spent, level, records};
+use crate::schema::{Former, LastValidity, Line, Listing, Spent, records};
 use crate::{Access, Account, AccountId, Address, Incarnation, Revival, UidValidity};
 
 /// With this limit the record never spills.
 pub(crate) const MAX_LINE: usize = 16;
-const EARLIER_LINES_LEVEL: u64 = 5;
 
 impl AccountId {
     fn of(listing: &Listing) -> Self {
@@ -30,18 +29,17 @@ impl Former {
     }
 
     /// Makes `line` that of this account, and keeps the one that it replaces.
-    fn turn_to(&mut self, pages: &mut dyn ReadPages, account: AccountId) -> Result<()> {
+    fn turn_to(&mut self, account: AccountId) {
         if self.has(&account) {
-            return Ok(());
+            return;
         }
         let earlier = &mut self.earlier_lines;
         let place = earlier.iter().position(|it| it.accounts.contains(&account));
         let own = place.map_or(vec![account], |at| earlier.remove(at).accounts);
         let accounts = replace(&mut self.line, own);
-        if self.had_aliases && accounts.len() > 1 && level::allows(pages, EARLIER_LINES_LEVEL)? {
+        if self.had_aliases && accounts.len() > 1 {
             earlier.push(Line { accounts });
         }
-        Ok(())
     }
 }
 
@@ -159,7 +157,7 @@ pub(crate) fn remember(
 ) -> Result<()> {
     let listing = directory::require(pages, address)?;
     let mut before: Former = find(pages, address)?.map_or_else(records::blank, Ok)?;
-    before.turn_to(pages, AccountId::of(&listing))?;
+    before.turn_to(AccountId::of(&listing));
     before.spent.inherit(pages, &listing, timeline)?;
     let mut former = Former {
         line: before.line,
@@ -207,9 +205,9 @@ pub(crate) fn revive(
     };
     let mut former: Former = former.map_or_else(records::blank, Ok)?;
     if !former.has(&was) {
-        former.turn_to(pages, was)?;
+        former.turn_to(was);
         // Nothing tells any more, so it may have.
-        former.had_aliases = level::allows(pages, crate::ALIASES_LEVEL)?;
+        former.had_aliases = true;
         (former.account, former.access) = (locked.clone(), suspended.clone());
     } else if !former.has_passwords() {
         (former.account, former.access) = (locked.clone(), suspended.clone());

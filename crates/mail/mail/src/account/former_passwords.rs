@@ -10,10 +10,9 @@ use crate::account::graveyard::{FORMER, TREE};
 use crate::job::bad_records::BadRecords;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{Former, PasswordWalk, level, records};
+use crate::schema::{Former, PasswordWalk, records};
 use crate::transfer::expiry::EXPIRY_INTERVAL;
 
-const FORGETTING_LEVEL: u64 = 5;
 const WALK: &[u8] = &[18];
 const WALK_INTERVAL_SECONDS: u64 = 30 * 24 * 3600;
 const RECORDS_PER_STEP: usize = 64;
@@ -28,7 +27,6 @@ pub(crate) fn step(
         // A new active has nothing to count yet.
         if now.served_seconds < EXPIRY_INTERVAL.as_secs()
             || records::first_key(pages, TREE, KeyRange::prefix(&[FORMER]))?.is_none()
-            || !level::allows(pages, FORGETTING_LEVEL)?
         {
             return Ok(None);
         }

@@ -28,7 +28,7 @@ use crate::job::meter::WriteMeter;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::request::receipts;
-use crate::schema::{Highest, keys, level, records};
+use crate::schema::{Highest, keys, records};
 use crate::{Address, FolderId};
 
 pub(crate) const TREE: Tree = Tree::fixed(2);
@@ -60,9 +60,6 @@ pub(crate) fn heeded_skips(pages: &mut dyn ReadPages) -> Result<Option<u64>> {
 
 /// Before an account is made. Passes over the ids of accounts that have left no record.
 pub(crate) fn skip_ids(pages: &mut dyn WritePages, count: u64, is_first: bool) -> Result<()> {
-    if !level::allows(pages, crate::FOLDER_SALTS_LEVEL)? {
-        return Ok(());
-    }
     let heeded = heeded_skips(pages)?;
     if heeded == Some(count) {
         return Ok(());

@@ -5,9 +5,6 @@ use candor_store::WritePages;
 use super::mailbox::Mailbox;
 use crate::Answer;
 use crate::job::Result;
-use crate::schema::level;
-
-const LAST_LOGIN_LEVEL: u64 = 4;
 
 impl Mailbox<'_> {
     pub fn last_login(&self) -> Answer {
@@ -17,7 +14,7 @@ impl Mailbox<'_> {
     }
 
     pub fn note_login(mut self, pages: &mut dyn WritePages, unix_day: u32) -> Result<()> {
-        if unix_day <= self.header.last_login_day || !level::allows(pages, LAST_LOGIN_LEVEL)? {
+        if unix_day <= self.header.last_login_day {
             return Ok(());
         }
         self.ensure_tree(pages)?;

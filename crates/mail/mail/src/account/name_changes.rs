@@ -13,7 +13,7 @@ use crate::folder::names::MAX_NAMES;
 use crate::folder::{skips, validity};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{FolderState, Past, SourceValidity, keys, level, records};
+use crate::schema::{FolderState, Past, SourceValidity, keys, records};
 use crate::{Address, FolderId, ShownValidities, UidValidity};
 
 const MAX_RENUMBERED_AT_ONCE: u32 = 256;
@@ -131,17 +131,13 @@ fn renumber_unless(
     );
     let shown = |original| listing.validity(original, timeline).0;
     // First, or the ids that are skipped here would pass for those of the timeline before.
-    if level::allows(pages, crate::UID_HISTORY_LEVEL)? {
-        let arrival = &mailbox.arrival;
-        (mailbox.header).enter(arrival.timeline(timeline), arrival.skips(now.skips));
-    }
+    let arrival = &mailbox.arrival;
+    (mailbox.header).enter(arrival.timeline(timeline), arrival.skips(now.skips));
     let last = &mut mailbox.header.last_folder;
     last.0 = (last.0).saturating_add(above.0.saturating_sub(shown(UidValidity(last.0))));
     // The skip comes second, or a renumbering that every disk forgot would be repeated.
-    if level::allows(pages, crate::OBJECT_IDS_LEVEL)? {
-        mailbox.id_salt = mailbox.arrival.skips(now.skips);
-        mailbox.skip_folder_ids(pages)?;
-    }
+    mailbox.id_salt = mailbox.arrival.skips(now.skips);
+    mailbox.skip_folder_ids(pages)?;
     let last = &mut mailbox.header.last_folder;
     let (last_before, mut renumbered) = (*last, 0);
     for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
@@ -163,12 +159,6 @@ fn renumber_unless(
     }
     records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
     mailbox.save(pages).map(|()| renumbered)
-}
-
-impl crate::AccountHead {
-    pub fn has_had_other_account(&self) -> bool {
-        self.former.is_some()
-    }
 }
 
 impl FolderState {

@@ -4,15 +4,15 @@ use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
-use crate::schema::{keys, level, records};
-use crate::{EventNote, FolderId, MAX_PAST_EVENTS, PAST_EVENTS_LEVEL, PastEvent, PutBackIds};
+use crate::schema::{keys, records};
+use crate::{EventNote, FolderId, MAX_PAST_EVENTS, PastEvent, PutBackIds};
 use crate::{Refusal, canonical_name};
 
 impl Mailbox<'_> {
     /// The key says it all, so the value is zero.
     pub fn note_expiry(&self, pages: &mut dyn WritePages, folder: FolderId) -> Result<()> {
         let event = PastEvent::Expiry(folder);
-        if level::allows(pages, PAST_EVENTS_LEVEL)? && self.note_of(pages, event)?.is_none() {
+        if self.note_of(pages, event)?.is_none() {
             records::put(pages, self.tree()?, &keys::past_event(event), &0u64)?;
         }
         Ok(())
@@ -25,9 +25,6 @@ impl Mailbox<'_> {
         folder: &str,
         timeline_of_database: Epoch,
     ) -> Result<()> {
-        if !level::allows(pages, PAST_EVENTS_LEVEL)? {
-            return Ok(());
-        }
         let named = self.named(pages, &canonical_name(folder))?;
         let folder = named.ok_or(Refusal::NoSuchFolder)?.id;
         let timeline = self.arrival.timeline(timeline_of_database);

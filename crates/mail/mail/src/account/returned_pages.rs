@@ -11,9 +11,8 @@ use candor_tree::{Key, KeyRange, Progress, join};
 use crate::account::graveyard::TREE;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
-use crate::schema::{keys, level, records};
+use crate::schema::{keys, records};
 
-const RETURNING_LEVEL: u64 = 4;
 pub(crate) const RUN: u8 = 33;
 /// 8 MiB: about what new mail takes between two rounds of tidying.
 const SPARE_PAGES: u32 = 512;
@@ -50,9 +49,6 @@ pub(crate) fn give_back(
 
 fn spare_runs(pages: &mut dyn ReadPages, ascending: &[PageId]) -> Result<Vec<Extent>> {
     let (usage, mut runs) = (space::usage(pages)?, Vec::new());
-    if !level::allows(pages, RETURNING_LEVEL)? {
-        return Ok(runs);
-    }
     let mut spare = erase::only_free(pages, ascending)?;
     spare.truncate(usage.free.saturating_sub(most_free_pages(usage)) as usize);
     for run in spare.chunk_by(|a, b| a.0 + 1 == b.0) {

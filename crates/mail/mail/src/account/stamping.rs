@@ -12,18 +12,15 @@ use crate::account::graveyard::TREE;
 use crate::job::bad_records::BadRecords;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
-use crate::schema::{level, records};
+use crate::schema::records;
 
-const STAMPING_LEVEL: u64 = 3;
 /// In the graveyard, during the walk: the last address that it has passed, if any.
 const STAMPED_TO: &[u8] = &[17];
 const ACCOUNTS_PER_STEP: usize = 128;
 
-/// Before the database's level is raised to `level`.
-pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
-    if level >= STAMPING_LEVEL
-        && !level::allows(pages, STAMPING_LEVEL)?
-        && unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?
+/// For a database that an earlier release may have left with such accounts.
+pub(crate) fn begin(pages: &mut dyn WritePages) -> Result<()> {
+    if unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?
             != Some(None)
         // No mail waits for a damaged page here.
         && unless_damaged(records::first_key(pages, TREE, KeyRange::prefix(STAMPED_TO)))?.is_some()

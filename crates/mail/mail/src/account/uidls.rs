@@ -7,9 +7,8 @@ use crate::MAX_UIDL_PART_BYTES;
 use crate::account::mailbox::Mailbox;
 use crate::account::{disk_space, limits};
 use crate::job::{Result, Stop};
-use crate::schema::{keys, level, records};
+use crate::schema::{keys, records};
 
-const UIDLS_LEVEL: u64 = 4;
 /// Room for the longest names in the fullest folder.
 const MAX_PARTS: u32 = 4096;
 
@@ -27,11 +26,6 @@ impl Mailbox<'_> {
         part: u32,
         uidls: &Bytes,
     ) -> Result<()> {
-        if !level::allows(pages, UIDLS_LEVEL)? {
-            return Err(Stop::invalid(
-                "to keep UIDLs, run `candor upgrade finish` first",
-            ));
-        }
         if part >= MAX_PARTS || uidls.len() > MAX_UIDL_PART_BYTES {
             return Err(Stop::over_limit("these are too many UIDLs"));
         }

@@ -5,11 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Access, Account, Address, FolderId, Incarnation, UidValidity};
 
-/// Nothing here is sent or stored below this level.
-pub const ALIASES_LEVEL: u64 = 4;
-/// From this level on, a name keeps a floor of UIDVALIDITYs when it changes hands.
-pub const NAME_FLOORS_LEVEL: u64 = 5;
-
 /// Tells apart the accounts that one address has had. It is the same in every database and timeline.
 ///
 /// An account that a new timeline has undone may have had the same INBOX as another. But no two
@@ -115,12 +110,12 @@ pub enum NameEdit {
     },
     /// For the account, if it is still at that version. Another name begins a new [`Incarnation`].
     SetName { name: Option<Address>, version: u32 },
-    /// For a name that is being given up: its later holders start above this. From level 5 on.
+    /// For a name that is being given up: its later holders start above this.
     Retire { highest: UidValidity },
     /// `Created`, with the number of folders that got a new UIDVALIDITY. For an account that is to take
-    /// such a name. Send it until that number is zero. From level 5 on.
+    /// such a name. Send it until that number is zero.
     Renumber { above: UidValidity },
     /// Like `Renumber`, after a forcing or a restore. The database's new accounts begin above the floor
-    /// too. The address need have no account. Only for nodes that can work at level 5.
+    /// too. The address need have no account.
     RaiseAbove { floor: UidValidity },
 }

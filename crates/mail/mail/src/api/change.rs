@@ -16,26 +16,45 @@ pub enum Change {
     /// `Done`. The operator's word that the database lacks no account, in this timeline.
     ConfirmAccounts,
     /// `Done`. Begins a new [`Incarnation`], and revokes the app passwords.
-    SetPassword { hash: String },
+    SetPassword {
+        hash: String,
+    },
     /// `Done`. Another hash of the same password. Does nothing unless `from` is still the hash.
-    Rehash { from: String, to: String },
+    Rehash {
+        from: String,
+        to: String,
+    },
     /// `Done`.
     EditAccess(AccessEdit),
     /// `Done`.
-    SetQuota { bytes: Option<u64> },
+    SetQuota {
+        bytes: Option<u64>,
+    },
     /// `Done`. Its mail goes too.
     DeleteAccount,
-    /// `FolderCreated`, or `Done` below level 5. Missing parents are created too.
-    CreateFolder { name: String, uses: Uses },
+    /// `FolderCreated`. Missing parents are created too.
+    CreateFolder {
+        name: String,
+        uses: Uses,
+    },
     /// `FolderDeleted`. Its mail goes too, but the folders under it stay.
-    DeleteFolder { name: String },
+    DeleteFolder {
+        name: String,
+    },
     /// `Done`. The folders under it go along, and missing parents are created. INBOX and its
     /// children stay: only its messages go, to a new folder.
-    RenameFolder { from: String, to: String },
+    RenameFolder {
+        from: String,
+        to: String,
+    },
     /// `Done`. No folder need have the name.
-    Subscribe { name: String },
+    Subscribe {
+        name: String,
+    },
     /// `Done`, even if it was not subscribed.
-    Unsubscribe { name: String },
+    Unsubscribe {
+        name: String,
+    },
     /// `Done`. A restore has made the folder `name` for one that is `gone`, of that timeline.
     NoteStandIn {
         gone: (candor_store::Epoch, FolderId),
@@ -50,13 +69,23 @@ pub enum Change {
         mail_bytes: u64,
     },
     /// `Done`. An upload is reclaimed after [`UPLOAD_LEASE`] without a piece or a renewal.
-    RenewUpload { upload: UploadId },
+    RenewUpload {
+        upload: UploadId,
+    },
     /// `Done`.
-    AbandonUpload { upload: UploadId },
+    AbandonUpload {
+        upload: UploadId,
+    },
     /// `Appended`.
-    Append { folder: String, message: NewMessage },
+    Append {
+        folder: String,
+        message: NewMessage,
+    },
     /// `Appended`, for the first message. The others have the UIDs that follow.
-    AppendBatch { folder: String, batch: NewBatch },
+    AppendBatch {
+        folder: String,
+        batch: NewBatch,
+    },
     /// `Stored`. UIDs that do not exist are passed over. With `unchanged_since` they are conflicts, if
     /// they are below the `uid_next` of the request's watch.
     Store {
@@ -73,17 +102,23 @@ pub enum Change {
         to: String,
         remove: bool,
     },
-    /// `Expunged`, or `Done` below level 4. Removes the messages that are flagged deleted, or only
+    /// `Expunged`. Removes the messages that are flagged deleted, or only
     /// those of them in `uids`.
     Expunge {
         folder: FolderId,
         uids: Option<UidSet>,
     },
     /// `Done`. Replaces the folder's special uses.
-    SetUses { name: String, uses: Uses },
+    SetUses {
+        name: String,
+        uses: Uses,
+    },
     /// Each step names its answer.
-    Transfer { transfer: TransferId, step: Step },
-    /// `Filed`, or `Done` below level 4. The message goes to all the folders, each named once, and
+    Transfer {
+        transfer: TransferId,
+        step: Step,
+    },
+    /// `Filed`. The message goes to all the folders, each named once, and
     /// to the outbox, or nowhere.
     File {
         filings: Vec<Filing>,
@@ -93,7 +128,10 @@ pub enum Change {
     /// `Script`, with no bytes.
     EditScripts(ScriptEdit),
     /// Each step names its answer.
-    NoteSending { id: SendingId, step: SendingStep },
+    NoteSending {
+        id: SendingId,
+        step: SendingStep,
+    },
     /// `Revival`. Makes a deleted account again, empty, with the access that it had last.
     ReviveAccount {
         /// From [`Query::FirstIncarnation`].
@@ -103,20 +141,33 @@ pub enum Change {
     },
     /// Answered like `Expunge`, even if the message is gone. Expunges it from a quarantined mailbox,
     /// unless it needs no lost page. It is the operator's word that no source will return.
-    GiveUp { folder: String, uid: Uid },
+    GiveUp {
+        folder: String,
+        uid: Uid,
+    },
     /// `Done`. The same for all the accounts that a lost page of the directory lists, as a report
     /// names it. Refused unless the page is still damaged.
-    GiveUpAccounts { page: PageId, from: String },
+    GiveUpAccounts {
+        page: PageId,
+        from: String,
+    },
     /// `Done`. The same for a message in the outbox.
-    GiveUpRedirect { id: SendingId },
+    GiveUpRedirect {
+        id: SendingId,
+    },
     /// `Done`.
-    EditOutbox { id: SendingId, step: OutboxStep },
+    EditOutbox {
+        id: SendingId,
+        step: OutboxStep,
+    },
     /// `Done`. The same for a hidden message.
     GiveUpHidden(HiddenId),
     /// `Done`. If that changes it, a new [`Incarnation`] begins.
     SetNamespace(Namespace),
     /// `Done`. Raises the database's format level, unless it is that high already.
-    RaiseLevel { to: u64 },
+    RaiseLevel {
+        to: u64,
+    },
     /// `Done`, or the refusal `StaleHandover`. It holds only in that timeline of the database.
     Handover(Epoch, HandoverStep),
     /// `Stored`. Like so many `Store` in turn, but in one transaction, or else `OverLimit`. Those that
@@ -132,19 +183,24 @@ pub enum Change {
         kind: Bytes,
         summary: Summary,
     },
-    /// `Done`. From level 4 on. A later day that is saved already stays.
-    NoteLogin { unix_day: u32 },
-    /// `Done`. For Sieve's `duplicate`. From level 4 on.
+    /// `Done`. A later day that is saved already stays.
+    NoteLogin {
+        unix_day: u32,
+    },
+    /// `Done`. For Sieve's `duplicate`.
     NoteSeen {
         id: SendingId,
         unix_seconds: u64,
         kept_seconds: u64,
     },
     /// `Done`. A part of the names that a former POP3 server gave to messages. They are only bytes
-    /// here, at most [`MAX_UIDL_PART_BYTES`]. From level 4 on.
-    KeepUidls { part: u32, uidls: Bytes },
+    /// here, at most [`MAX_UIDL_PART_BYTES`].
+    KeepUidls {
+        part: u32,
+        uidls: Bytes,
+    },
     /// `Appended`, with the first of adjacent UIDs. Like so many `Append` in turn, but in one
-    /// transaction, or else `OverLimit`. From level 4 on.
+    /// transaction, or else `OverLimit`.
     AppendEach {
         folder: String,
         messages: Vec<NewMessage>,
@@ -156,15 +212,17 @@ pub enum Change {
         to: String,
         remove: bool,
     },
-    /// Each names its answer. From level 4 on.
+    /// Each names its answer.
     Retention(RetentionChange),
-    /// From level 4 on.
     EditNames(NameEdit),
-    /// Like `CreateAccounts`. Each gets these folders. From level 4 on.
+    /// Like `CreateAccounts`. Each gets these folders.
     CreateAccountsWith(Vec<(Address, Account)>, Vec<DefaultFolder>),
-    /// `Expunged`. Removes those of the messages that exist, whatever their flags. From level 5 on.
-    Remove { folder: FolderId, uids: UidSet },
-    /// Like `Copy`, but refused with `NoSuchMessage` unless all of them exist. From level 5 on.
+    /// `Expunged`. Removes those of the messages that exist, whatever their flags.
+    Remove {
+        folder: FolderId,
+        uids: UidSet,
+    },
+    /// Like `Copy`, but refused with `NoSuchMessage` unless all of them exist.
     CopyAll {
         folder: FolderId,
         uids: UidSet,
@@ -172,13 +230,13 @@ pub enum Change {
         remove: bool,
     },
     /// Like `Expunge`. But if one of the messages may have come or changed after `known`, it removes
-    /// none and answers `Done`. From level 5 on.
+    /// none and answers `Done`.
     ExpungeKnown {
         folder: FolderId,
         uids: Option<UidSet>,
         known: ModSeq,
     },
-    /// Like `ReviveAccount`. An account that it makes has this name and namespace from the start. From level 5 on.
+    /// Like `ReviveAccount`. An account that it makes has this name and namespace from the start.
     ReviveAs {
         was: Incarnation,
         locked: Account,
@@ -186,7 +244,7 @@ pub enum Change {
         namespace: Namespace,
     },
     /// Like `Store`, or with several changes like `StoreEach`. But if it may change a message that has come
-    /// or changed after `known`, it changes none and answers `Done`. From level 5 on.
+    /// or changed after `known`, it changes none and answers `Done`.
     StoreKnown {
         folder: FolderId,
         changes: Vec<FlagChange>,
@@ -194,11 +252,7 @@ pub enum Change {
     },
 }
 
-/// From this level on, a command's check and its change are one [`Change`].
-pub const CHECKED_CHANGES_LEVEL: u64 = 5;
-pub const REVIVE_AS_LEVEL: u64 = 5;
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
-const LEVEL_OF_SHARED_COMMITS: u64 = 4;
 pub const MAX_FLAG_CHANGES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -297,12 +351,6 @@ impl Change {
 
     pub(crate) fn sets_legal_hold(&self) -> bool {
         matches!(self, Self::Retention(change) if change.sets_hold())
-    }
-
-    /// For a change that sessions try whatever the level, and can do without. Below this it must not be sent.
-    pub fn level_of_shortcut(&self) -> Option<u64> {
-        matches!(self, Self::AppendEach { .. } | Self::CopyEach { .. })
-            .then_some(LEVEL_OF_SHARED_COMMITS)
     }
 
     /// Whether it is a way out of quarantine.

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{BadName, INBOX, Uses, canonical_name, check_name};
 
-pub const DEFAULT_FOLDERS_LEVEL: u64 = 4;
 /// With these two limits they fit in an account's listing.
 pub const MAX_DEFAULT_FOLDERS: usize = 16;
 pub const MAX_DEFAULT_NAME_BYTES: usize = 256;

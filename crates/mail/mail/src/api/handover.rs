@@ -34,7 +34,7 @@ pub enum Export {
         slots: SlotRange,
         after: Option<Address>,
     },
-    /// `Directory`: like `Served`, with the aliases and the new names. From level 4 on.
+    /// `Directory`: like `Served`, with the aliases and the new names.
     Directory {
         slots: SlotRange,
         after: Option<Address>,

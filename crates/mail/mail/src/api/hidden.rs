@@ -7,8 +7,6 @@ use super::{Flags, FolderId, InternalDate, Uid};
 
 /// Counted in the time that the database is served, so it is never less by any clock.
 pub const HIDDEN_DAYS: u64 = 30;
-/// The format level from which nodes know [`super::Step::DestroyHidden`].
-pub const DESTROY_HIDDEN_LEVEL: u64 = 5;
 
 /// Never used twice within an account. What a transfer hid later has a higher one, and what a legal
 /// hold has kept comes last.

@@ -1,17 +1,14 @@
 //! The ids of RFC 8474: journal/object-ids.md. None is stored. Each is a hash of numbers that name one
 //! thing in one timeline of one account.
+//!
+//! A folder's *salt* is the count of skips when it was made. That tells it from a folder that had its
+//! number in commits that were forgotten.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Address, Folder, FolderId, Incarnation};
-
-/// Below this, no id may be shown.
-pub const OBJECT_IDS_LEVEL: u64 = 4;
-/// From this level on a new folder has a *salt*: the count of skips when it was made. That tells it from
-/// a folder that had its number in commits that were forgotten.
-pub const FOLDER_SALTS_LEVEL: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ObjectId {

@@ -64,7 +64,7 @@ pub enum Query {
     Origins { names: Vec<String> },
     /// `Messages`, from that UID on and without structure or content, even of a closed folder.
     Inventory { folder: FolderId, from: Uid },
-    /// `Recipient`, or from level 4 on `NamedRecipient` or `Alias`. Of an account with no quota and no
+    /// `Recipient`, `NamedRecipient` or `Alias`. Of an account with no quota and no
     /// active script, it reads nothing of the mailbox.
     Recipient,
     /// `StandIns`, for the folders of that timeline.
@@ -113,51 +113,48 @@ pub enum Query {
     },
     /// `Converting`: whether the database's mailboxes are being converted to its level.
     Converting,
-    /// `LastLogin`. From level 4 on.
+    /// `LastLogin`.
     LastLogin,
-    /// `Seen`: whether a [`Change::NoteSeen`] still holds at that time. From level 4 on.
+    /// `Seen`: whether a [`Change::NoteSeen`] still holds at that time.
     Seen { id: SendingId, unix_seconds: u64 },
-    /// `Uidls`. An empty part is the end. From level 4 on.
+    /// `Uidls`. An empty part is the end.
     Uidls { part: u32 },
-    /// `Names`: only those that are subscribed. Or else `ManyNames`. From level 4 on.
+    /// `Names`: only those that are subscribed. Or else `ManyNames`.
     Subscribed,
-    /// `SaveDates`, of the first of `uids` that exist. From level 4 on.
+    /// `SaveDates`, of the first of `uids` that exist.
     SaveDates { folder: FolderId, uids: UidSet },
-    /// `Retention`. From level 4 on.
+    /// `Retention`.
     Retention(RetentionQuery),
     /// `Profile` or `Alias`. With an id, only the `Profile` of the account to which an alias with
-    /// that id leads. It reads nothing of the mailbox. From level 4 on.
+    /// that id leads. It reads nothing of the mailbox.
     Profile(Option<AccountId>),
-    /// `NamedRecipient`, of the account to which an alias with that id leads. From level 4 on.
+    /// `NamedRecipient`, of the account to which an alias with that id leads.
     RecipientOfAlias(AccountId),
-    /// `EmailIds`, of the first of `uids` that exist. From level 4 on.
+    /// `EmailIds`, of the first of `uids` that exist.
     EmailIds { folder: FolderId, uids: UidSet },
-    /// `UidHistory`, even of a closed folder. From level 5 on.
+    /// `UidHistory`, even of a closed folder.
     UidHistory { folder: FolderId },
-    /// `ShownValidities`. The address need have no account. From level 5 on.
+    /// `ShownValidities`. The address need have no account.
     ShownValidities,
-    /// `ValiditySurvey`, of the next accounts. Only for nodes that can work at level 5.
+    /// `ValiditySurvey`, of the next accounts.
     ValiditySurvey { after: Option<Address> },
-    /// `MissingCommits`: those of them that the database's log has given up. From level 5 on.
+    /// `MissingCommits`: those of them that the database's log has given up.
     MissingCommits(Vec<CommitPoint>),
-    /// `FoldersWithSalts`. Otherwise like `Folders`. From level 5 on.
+    /// `FoldersWithSalts`. Otherwise like `Folders`.
     FoldersWithSalts { names: Vec<String> },
-    /// `OpenedWithSalt`. Otherwise like `Open`, or like `Select` if it claims. From level 5 on.
+    /// `OpenedWithSalt`. Otherwise like `Open`, or like `Select` if it claims.
     OpenWithSalt { name: String, claims_recent: bool },
-    /// `Done`, or the refusal `NoSuchFolder`. It does not wait for a long change that holds the folder. From level 5 on.
+    /// `Done`, or the refusal `NoSuchFolder`. It does not wait for a long change that holds the folder.
     HasFolder { name: String },
-    /// `IdsGiven`. From level 5 on.
+    /// `IdsGiven`.
     IdsGiven,
-    /// `StoredIds`, of the first of `uids` that exist. From level 5 on.
+    /// `StoredIds`, of the first of `uids` that exist.
     StoredIds { folder: FolderId, uids: UidSet },
-    /// `Sizes`, of the first of `uids` that exist. From level 5 on.
+    /// `Sizes`, of the first of `uids` that exist.
     Sizes { folder: FolderId, uids: UidSet },
-    /// `PastEvents`: those of them that have happened. At most [`super::MAX_PAST_EVENTS`]. From level 5 on.
+    /// `PastEvents`: those of them that have happened. At most [`super::MAX_PAST_EVENTS`].
     PastEvents(Vec<super::PastEvent>),
-    /// `Fits`: whether a new message of that size fits the quota. From level 5 on.
+    /// `Fits`: whether a new message of that size fits the quota.
     Fits { bytes: u64 },
 }
-
 pub const FITS_LEVEL: u64 = 5;
-pub const HAS_FOLDER_LEVEL: u64 = 5;
-pub const SIZES_LEVEL: u64 = 5;

@@ -132,7 +132,7 @@ pub enum Answer {
     ShownValidities(ShownValidities),
     ValiditySurvey(super::ValiditySurvey),
     MissingCommits(Vec<CommitPoint>),
-    /// These three have each folder's salt. See [`FOLDER_SALTS_LEVEL`].
+    /// These three have each folder's salt.
     FolderCreated(FolderId, u64),
     FoldersWithSalts(Vec<Folder>, Vec<u64>),
     OpenedWithSalt(Opened, u64),

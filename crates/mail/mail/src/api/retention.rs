@@ -4,8 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Address, INBOX, ListedName, NewMessage, Uses};
 
-/// Below this, nothing of this file may be sent.
-pub const RETENTION_LEVEL: u64 = 4;
 /// By one [`RetentionChange::Expire`], which keeps sessions out of its folder meanwhile.
 pub const MAX_EXPIRED_AT_ONCE: u64 = 10_000;
 /// A user can make thousands of folders with one use.

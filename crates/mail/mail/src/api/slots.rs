@@ -127,7 +127,7 @@ pub enum SlotOrder {
     },
     /// Replaces a handover that was never committed, and that a forcing has brought to life.
     Overrule(SlotRange, Handover),
-    /// Stands in for [`Self::SettleAt`] below level 5.
+    /// What releases before 0.4.0 sent in place of [`Self::SettleAt`].
     Settle,
     /// What it has kept from before the handover with this number may be deleted.
     Forget(SlotRange, u64),

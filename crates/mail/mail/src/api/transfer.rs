@@ -80,10 +80,10 @@ pub enum Step {
     /// `Done`. Returns hidden messages to their folders, which are made if need be, under new UIDs.
     /// Those that are not hidden, or that a legal hold has kept, are passed over.
     Unhide(Vec<HiddenId>),
-    /// `Done`. From [`super::DESTROY_HIDDEN_LEVEL`] on. An operator's word destroys those of these hidden
+    /// `Done`. An operator's word destroys those of these hidden
     /// messages whose time is up. Those that a legal hold has kept are passed over.
     DestroyHidden(Vec<HiddenId>),
-    /// Like `PutBack`, and notes that event under both ids in the same transaction. From level 5 on.
+    /// Like `PutBack`, and notes that event under both ids in the same transaction.
     PutBackAndNote {
         folder: String,
         message: NewMessage,

@@ -7,8 +7,6 @@ use super::{Address, UidValidity};
 use crate::account::accounts::MAX_SEED;
 use crate::folder::validity::lift;
 
-pub const VALIDITY_MARKS_LEVEL: u64 = 5;
-
 /// An upper bound on UIDVALIDITYs, less what their timelines have added to them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ValidityMark(pub u32);

@@ -3,7 +3,7 @@
 //! A deleted account's pages are blanked as they are freed. All others are left to a *round* over
 //! the free pages every few hours, since new mail takes most of them before that.
 //!
-//! A change of active puts neither off. From level 5 on a stored note says that a deleted account's pages
+//! A change of active puts neither off. A stored note says that a deleted account's pages
 //! are not blank yet, and an active that finds it begins a round at once. And each copy keeps
 //! its time to the next round, and its place in one, through all its roles.
 //!
@@ -13,7 +13,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use candor_replica::Replica;
-use candor_store::{JobId, PageId, Position, ReadPages, WritePages};
+use candor_store::{JobId, PageId, Position, WritePages};
 use candor_tree::space::erase;
 use roaring::RoaringBitmap;
 
@@ -21,9 +21,7 @@ use crate::account::returned_pages::give_back;
 use crate::job::Result;
 use crate::job::stop::unless_damaged;
 use crate::request::receipts::{BLANKING_OWED, TREE};
-use crate::schema::level;
 
-const NOTING_LEVEL: u64 = 5;
 /// 4 MiB a second. A round over 200 GB of free pages then takes 14 hours.
 const STEP_PAGES: usize = 64;
 const STEP_EVERY: Duration = Duration::from_millis(250);
@@ -218,17 +216,15 @@ impl Eraser {
 /// For the transaction that has `freed` those pages of a deleted account. Returns whether the note was there before.
 pub(super) fn note_owed_blanking(pages: &mut dyn WritePages, freed: &[PageId]) -> Result<bool> {
     // Freeing must not wait for a repair.
-    let is_noted = unless_damaged(read_note(pages))?.flatten();
+    let is_noted = unless_damaged(
+        TREE.get(pages, BLANKING_OWED)
+            .map(|it| it.is_some())
+            .map_err(Into::into),
+    )?;
     if is_noted == Some(false) && !freed.is_empty() {
         TREE.put(pages, BLANKING_OWED, &[])?;
     }
     Ok(is_noted == Some(true))
-}
-
-/// `None` if the level has no such note.
-fn read_note(pages: &mut dyn ReadPages) -> Result<Option<bool>> {
-    let is_noted = TREE.get(pages, BLANKING_OWED)?.is_some();
-    Ok(level::allows(pages, NOTING_LEVEL)?.then_some(is_noted))
 }
 
 /// Each epoch begins elsewhere, so that frequent failovers leave no group out.

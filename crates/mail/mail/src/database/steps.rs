@@ -17,7 +17,6 @@ use crate::quarantine::giving_up::Losses;
 use crate::request;
 use crate::{Call, Change, CommitPoint, Operation, Refusal, RetentionChange, Step};
 
-const REPAIRING_LEVEL: u64 = 4;
 /// A reader that is told of a repair is back by then.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -285,11 +284,7 @@ impl Database {
             Err(Stop::Interrupted(Interrupt::Wait)) => return false,
             Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
                 job.awaited_repair = Some(page);
-                let must_tell = wants_word_of_repair(&job.call)
-                    && attempt
-                        .time
-                        .cluster_level
-                        .is_none_or(|it| it >= REPAIRING_LEVEL);
+                let must_tell = wants_word_of_repair(&job.call);
                 if self.is_lost(page) {
                     self.turn_away(attempt.id, page);
                 } else if must_tell {

@@ -16,7 +16,7 @@ use candor_tree::{KeyRange, Progress, Tree};
 
 use crate::account::graveyard::TREE;
 use crate::account::{directory, disk_space, stamping};
-use crate::folder::flag_runs::{self, RUNS_LEVEL};
+use crate::folder::flag_runs;
 use crate::folder::rows::Rows;
 use crate::handover::table;
 use crate::job::Result;
@@ -35,7 +35,6 @@ const KEY: &[u8] = &[30];
 const UNFINISHED: &[u8] = &[30];
 /// Its value once a walk has begun since it was set. Before that it is empty.
 const BEGUN: &[u8] = &[1];
-const UNFINISHED_MARK_LEVEL: u64 = 4;
 /// Keys of the index that go together. They fill less than a leaf.
 const INDEX_KEYS: usize = 256;
 /// Of finding an account and reading its first pages from the disk, in the units of a meter.
@@ -43,19 +42,14 @@ const ACCOUNT_WORK: usize = 256;
 /// About as much as a step adds.
 const STEP_BYTES: u64 = 16 * PAGE_BYTES as u64;
 
-/// Before the database's level is raised to `level`.
-pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
-    if level < RUNS_LEVEL || level::allows(pages, level)? {
-        return Ok(());
-    }
+/// For a database whose level is raised to one that is served.
+pub(crate) fn begin(pages: &mut dyn WritePages) -> Result<()> {
     let first_account =
         unless_damaged(records::first_key(pages, directory::TREE, KeyRange::all()))?;
     if first_account == Some(None) {
         return Ok(());
     }
-    if level >= UNFINISHED_MARK_LEVEL {
-        receipts::TREE.put(pages, UNFINISHED, &[])?;
-    }
+    receipts::TREE.put(pages, UNFINISHED, &[])?;
     // Mailboxes work unconverted, so no mail waits for a damaged page here.
     match unless_damaged(under_way(pages))?.is_some() {
         true => records::put(pages, TREE, KEY, &Conversion::default()),
@@ -65,7 +59,7 @@ pub(crate) fn begin(pages: &mut dyn WritePages, level: u64) -> Result<()> {
 
 /// For when a list of accounts in the graveyard may lack some.
 pub(crate) fn mark_unfinished(pages: &mut dyn WritePages) -> Result<()> {
-    if unless_damaged(level::allows(pages, UNFINISHED_MARK_LEVEL))? == Some(true) {
+    if unless_damaged(level::of(pages))?.is_some() {
         receipts::TREE.put(pages, UNFINISHED, &[])?;
     }
     Ok(())
@@ -105,9 +99,6 @@ pub(crate) fn step(
     let Some(mut walk) = under_way(pages)? else {
         return Ok(Progress::Done);
     };
-    if !level::allows(pages, RUNS_LEVEL)? {
-        return Ok(Progress::Done);
-    }
     // The walk would pass over accounts that have been adopted, and are not served yet.
     if unless_damaged(table::read(pages))?
         .flatten()

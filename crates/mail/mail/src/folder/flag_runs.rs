@@ -12,9 +12,6 @@ use crate::job::Result;
 use crate::schema::{ChunkGroup, FlagChunk, GROUP_CHUNKS, keys, records};
 use crate::{FolderId, ModSeq, Uid};
 
-/// The level of a database in which folders have runs, and trees have heads.
-pub(crate) const RUNS_LEVEL: u64 = 3;
-
 pub(crate) fn load(
     pages: &mut dyn ReadPages,
     tree: Tree,

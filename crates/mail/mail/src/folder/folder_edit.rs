@@ -7,13 +7,13 @@ use candor_tree::{Key, KeyRange, Tree};
 
 use crate::account::limits::{self, MAX_HINT_BYTES};
 use crate::folder::expunges;
-use crate::folder::flag_runs::{OpenChunks, RUNS_LEVEL};
+use crate::folder::flag_runs::OpenChunks;
 use crate::folder::marks::{self, Mark};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::message::flags;
 use crate::schema::keys::{self, ChangeList};
-use crate::schema::{Entry, FolderState, Header, RunFlags, level, records};
+use crate::schema::{Entry, FolderState, Header, RunFlags, records};
 use crate::{Flags, ModSeq, Uid};
 
 /// Of the keywords that a folder remembers, to announce when it is opened. They fit in one page.
@@ -55,7 +55,7 @@ impl FolderEdit {
 
     /// For a long change. The UID is the folder's next, unless mail has come beside the change.
     pub fn add_as(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
-        self.take_up_runs(pages)?;
+        self.take_up_runs();
         if uid >= self.folder.uid_next && uid != self.folder.take_uid() {
             return Err(Stop::broken("a folder has changed under a long change"));
         }
@@ -73,7 +73,7 @@ impl FolderEdit {
 
     /// Adds a message to a closed folder, under a UID that is free and not the highest possible.
     pub fn place(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
-        self.take_up_runs(pages)?;
+        self.take_up_runs();
         self.folder.uid_next = self.folder.uid_next.max(Uid(uid.0 + 1));
         (self.folder.first_recent, self.folder.recent) = (self.folder.uid_next, 0);
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
@@ -227,11 +227,10 @@ impl FolderEdit {
     }
 
     /// An empty folder has nothing to convert.
-    fn take_up_runs(&mut self, pages: &mut dyn WritePages) -> Result<()> {
-        if !self.folder.has_runs && self.folder.messages == 0 && level::allows(pages, RUNS_LEVEL)? {
+    fn take_up_runs(&mut self) {
+        if !self.folder.has_runs && self.folder.messages == 0 {
             (self.folder.has_runs, self.folder.converted_chunks) = (true, 0);
         }
-        Ok(())
     }
 
     /// For messages of one chunk. `None` takes them out of it.

@@ -12,9 +12,9 @@ use crate::folder::expunges;
 use crate::folder::marks::{self, Mark};
 use crate::job::stop::increase;
 use crate::job::{Result, Stop};
-use crate::schema::{FlagChunk, FolderState, Skips, keys, level, records};
+use crate::schema::{FlagChunk, FolderState, Skips, keys, records};
 use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
-use crate::{MAX_DESCRIBED, OBJECT_IDS_LEVEL, canonical_name};
+use crate::{MAX_DESCRIBED, canonical_name};
 
 /// It bounds the bitmaps, which one job must be able to read.
 pub(crate) const MAX_FOLDER_MESSAGES: u64 = 1_000_000;
@@ -127,14 +127,14 @@ impl Mailbox<'_> {
     /// under the new id, and the mailbox.
     pub fn renew_folder_id(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<FolderId> {
         let mut named = self.named(pages, name)?.ok_or(Refusal::NoSuchFolder)?;
-        if named.id != self.inbox && level::allows(pages, OBJECT_IDS_LEVEL)? {
+        if named.id != self.inbox {
             self.skip_folder_ids(pages)?;
             // Only its state and some empty sets are left, and none of those spills.
             for range in keys::records_of(named.id) {
                 _ = self.tree()?.delete_range(pages, range, usize::MAX)?;
             }
             named.id = id_after(self.header.last_folder)?;
-            named.id_salt = self.new_folder_salt(pages)?;
+            named.id_salt = self.id_salt;
             self.header.last_folder = named.id;
             records::put(
                 pages,

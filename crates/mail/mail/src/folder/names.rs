@@ -14,12 +14,9 @@ use crate::folder::folders::id_after;
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
-use crate::schema::level;
 use crate::schema::{FolderState, Named, Tally, records};
-use crate::{BadName, FolderId, INBOX, ListedName, Refusal, SEPARATOR, Uses, canonical_name};
+use crate::{BadName, FolderId, INBOX, Refusal, SEPARATOR, Uses, canonical_name};
 
-/// The format level from which a folder can have no use in spite of its name.
-const NO_USE_LEVEL: u64 = 5;
 /// For the folders, and again for the subscriptions. With these two limits one job can read all
 /// the names and one reply can hold them, so no listing shows half of a rename.
 pub(crate) const MAX_NAMES: u64 = 10_000;
@@ -127,7 +124,7 @@ impl Mailbox<'_> {
     pub fn create_lasting_folder(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<()> {
         let mut named = self.create_folder(pages, name, Uses::NONE)?;
         let name = canonical_name(name);
-        if expires(Uses::usual_for(&name)) && level::allows(pages, NO_USE_LEVEL)? {
+        if expires(Uses::usual_for(&name)) {
             named.has_no_use = true;
             records::put(pages, self.tree()?, &NameList::Folders.key(&name), &named)?;
         }
@@ -138,8 +135,7 @@ impl Mailbox<'_> {
         let name = canonical_name(name);
         let named = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
         let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
-        let defies_name = uses == Uses::NONE && Uses::usual_for(&name) != Uses::NONE;
-        let has_no_use = defies_name && level::allows(pages, NO_USE_LEVEL)?;
+        let has_no_use = uses == Uses::NONE && Uses::usual_for(&name) != Uses::NONE;
         let may_free_a_use = [named.uses, Uses::usual_for(&name)]
             .into_iter()
             .any(expires);
@@ -154,12 +150,6 @@ impl Mailbox<'_> {
                 ..named
             },
         )?;
-        let keeps_use = |it: &ListedName| it.name == name && it.uses != Uses::NONE;
-        if defies_name && !has_no_use && self.list_names(pages, false)?.iter().any(keeps_use) {
-            return Err(Stop::invalid(
-                "a folder of that name keeps its usual use until `candor upgrade finish`",
-            ));
-        }
         // An order about one folder must not make another's mail expire.
         if let Some(before) = before {
             for heir in self.expiring_names(pages)?.difference(&before) {
@@ -199,7 +189,7 @@ impl Mailbox<'_> {
         disk_space::require_for_names(pages, before, self.header.folders)?;
         let id = id_after(self.header.last_folder)?;
         self.header.last_folder = id;
-        let named = Named::new(id, uses, self.new_folder_salt(pages)?);
+        let named = Named::new(id, uses, self.id_salt);
         named.add(pages, tree, name)?;
         if let Some(last) = self.uncounted_validity_of(pages, name)? {
             let mut folder = FolderState::new(id);

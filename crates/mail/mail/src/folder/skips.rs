@@ -9,7 +9,7 @@ use candor_store::WritePages;
 use crate::account::mailbox::Mailbox;
 use crate::job::Result;
 use crate::job::stop::increase;
-use crate::schema::{FolderState, Past, level};
+use crate::schema::{FolderState, Past};
 use crate::{FolderId, ModSeq, Uid};
 
 /// For each step of the count.
@@ -80,11 +80,6 @@ impl FolderState {
 }
 
 impl Mailbox<'_> {
-    /// What a folder that is made now gets as its `Named::id_salt`.
-    pub fn new_folder_salt(&self, pages: &mut dyn WritePages) -> Result<u64> {
-        Ok(u64::from(level::allows(pages, crate::FOLDER_SALTS_LEVEL)?) * self.id_salt)
-    }
-
     /// Before a change takes a folder's id or a UIDVALIDITY.
     pub fn skip_folder_ids(&mut self, pages: &mut dyn WritePages) -> Result<()> {
         let steps = self.id_salt.saturating_sub(self.header.folder_skips);

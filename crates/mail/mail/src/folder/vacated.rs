@@ -3,7 +3,7 @@
 //!
 //! Each name gets a key. But a client can use names without end, so the keys beyond [`MAX_KEYED`] may take
 //! only as many bytes as the quota allows for mail. Further names share [`SHARED_KEYS`] keys, which may tell
-//! too high a value, never too low a one. Below level 5, or on a full disk, they all share one floor.
+//! too high a value, never too low a one. On a full disk they all share one floor.
 //!
 //! A transfer can bring a value that is too high for the account to count on from it. The next folder of
 //! that name is raised above it by [`Mailbox::validity_above`].
@@ -18,13 +18,12 @@ use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space};
 use crate::folder::validity;
 use crate::job::{Result, Stop};
-use crate::schema::{FolderState, Left, Vacated, keys, level, records};
+use crate::schema::{FolderState, Left, Vacated, keys, records};
 
 /// Their keys fill about ten pages.
 pub(crate) const MAX_KEYED: u32 = 4096;
 
 const SHARED_KEYS: u64 = 1 << 14;
-const SHARED_KEYS_LEVEL: u64 = 5;
 const KEY_BYTES: u64 = 64;
 /// Far more values than an address has in one timeline.
 const RAISING_STEP: u32 = 1 << 24;
@@ -51,9 +50,6 @@ fn note_shared(
     name: &str,
     folder: &FolderState,
 ) -> Result<bool> {
-    if !level::allows(pages, SHARED_KEYS_LEVEL)? {
-        return Ok(false);
-    }
     let mut left: Left = match records::get(pages, tree, &shared_key(name))? {
         Some(left) => left,
         None if has_room_for_key(pages)? => records::blank()?,
@@ -87,7 +83,6 @@ impl Vacated {
         };
         Ok(self.keyed < u32::MAX
             && quota_bytes.is_none_or(|it| u64::from(beyond) < it / KEY_BYTES)
-            && level::allows(pages, SHARED_KEYS_LEVEL)?
             && has_room_for_key(pages)?)
     }
 
@@ -163,10 +158,7 @@ impl Mailbox<'_> {
         };
         let counted = UidValidity(self.header.last_folder.0);
         match left.and_then(|it| it.last) {
-            // Below that level the header does not say which timeline shows the values.
-            Some((_, last))
-                if last.0 > counted.0 && level::allows(pages, crate::UID_HISTORY_LEVEL)? =>
-            {
+            Some((_, last)) if last.0 > counted.0 => {
                 Ok((self.shown(pages, last)? > self.shown(pages, counted)?).then_some(last))
             }
             _ => Ok(None),

@@ -13,7 +13,7 @@ use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop, Time};
 use crate::schema::records::Stored;
-use crate::schema::{Former, LastValidity, keys, level, records};
+use crate::schema::{Former, LastValidity, keys, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Export, Exported, FolderId, MAX_COPIED_ROWS};
 use crate::{Refusal, RowVersion, Slot, SlotRange, UsedIds};
@@ -142,9 +142,7 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
         records::get::<Former>(pages, graveyard::TREE, &graveyard::former_key(address))?;
     let mut listing = directory::find_any(pages, address)?;
     let alias = listing.take_if(|it| it.alias.is_some());
-    if let Some(former) = former.as_mut().filter(|_| listing.is_none())
-        && level::allows(pages, super::LEVEL_OF_OWN_LIFTS)?
-    {
+    if let Some(former) = former.as_mut().filter(|_| listing.is_none()) {
         former.last_validity = Some(match former.last_validity {
             Some(last) => last.in_timeline(now.timeline),
             None => LastValidity {

@@ -5,11 +5,11 @@ use candor_store::WritePages;
 use candor_tree::Tree;
 use candor_tree::value::Value;
 
-use super::{LEVEL_OF_OWN_LIFTS, bounded, erase};
+use super::{bounded, erase};
 use crate::account::{directory, disk_space, graveyard, limits};
 use crate::job::{Result, Stop, Time};
 use crate::outbox::{self, schedule};
-use crate::schema::{Former, Intent, Listing, keys, level, records};
+use crate::schema::{Former, Intent, Listing, keys, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Handover, Import, MAX_COPIED_ROWS, SlotRange};
 
@@ -112,7 +112,7 @@ fn adopt(
     expiry::save_served_seconds(pages, now)?;
     let served_seconds = expiry::served_seconds(pages, now)?;
     listing.arrive(head, timeline, skips, served_seconds);
-    listing.arrival.lifts_from_own_timeline = level::allows(pages, LEVEL_OF_OWN_LIFTS)?;
+    listing.arrival.lifts_from_own_timeline = true;
     if listing.root.is_some() {
         listing.root = directory::find(pages, address)?.and_then(|it| it.root);
         let root = (listing.root).ok_or_else(|| Stop::invalid("its rows have not been copied"))?;

@@ -13,11 +13,8 @@ use candor_tree::Tree;
 
 use crate::account::{directory, disk_space, doubt, graveyard};
 use crate::job::{Result, Stop, Time};
-use crate::schema::{level, records};
+use crate::schema::records;
 use crate::{Address, FolderId, HandoverStep, MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, StaleOrder};
-
-const HANDOVER_LEVEL: u64 = 3;
-const LEVEL_OF_OWN_LIFTS: u64 = 4;
 
 impl From<StaleOrder> for Stop {
     fn from(_: StaleOrder) -> Self {
@@ -32,9 +29,6 @@ pub(crate) fn take(
     step: &HandoverStep,
     now: Time,
 ) -> Result<()> {
-    if !level::allows(pages, HANDOVER_LEVEL)? {
-        return Err(Stop::invalid("run `candor upgrade finish` first"));
-    }
     if timeline != now.timeline {
         return Err(StaleOrder.into());
     }

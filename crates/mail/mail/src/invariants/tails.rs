@@ -16,7 +16,7 @@ use crate::schema::tails::{PageUsers, page_key, parse_page, users_key};
 use crate::schema::{StoredMessage, keys, level, records};
 use crate::tails::packing::MAX_PAGE_USERS;
 use crate::tails::users_of;
-use crate::tails::worklist::{TAILS_LEVEL, Worklist};
+use crate::tails::worklist::Worklist;
 
 pub(super) fn check(pages: &mut dyn ReadPages, address: &Address, tree: Tree) -> Result<()> {
     let stream = records::get(pages, tree, STREAM)?.unwrap_or_else(|| Stream::of(address));
@@ -41,7 +41,7 @@ pub(super) fn check(pages: &mut dyn ReadPages, address: &Address, tree: Tree) ->
     ensure!(is_counted, "a stream counts its bytes", (sums, stream));
 
     let mut is_listed = conversion::under_way(pages)?.is_some();
-    is_listed |= !level::allows(pages, TAILS_LEVEL)?;
+    is_listed |= !level::allows(pages, level::LOWEST_SERVED_LEVEL)?;
     for list in [Worklist::Soon, Worklist::Later] {
         is_listed |= graveyard::TREE.get(pages, &list.key(address))?.is_some();
     }

@@ -157,9 +157,7 @@ impl Batch {
             let mut entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
             let uid = Uid(self.first.0 + (done.len() + index) as u32);
             // A step does not know the count of skips. But no other message is ever in this place.
-            if crate::schema::level::allows(pages, crate::OBJECT_IDS_LEVEL)? {
-                entry.id_salt = u64::from(self.folder.0) << u32::BITS | u64::from(uid.0);
-            }
+            entry.id_salt = u64::from(self.folder.0) << u32::BITS | u64::from(uid.0);
             edit.add_as(pages, uid, entry)?;
             if let Some((upload, _)) = message.uploaded {
                 uploads::release(pages, tree, upload)?;

@@ -10,7 +10,6 @@ use candor_tree::{Progress, Tree};
 use crate::account::disk_space;
 use crate::account::limits;
 use crate::account::mailbox::Mailbox;
-use crate::folder::flag_runs::RUNS_LEVEL;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::marks::{self, Mark};
 
@@ -20,9 +19,7 @@ use crate::long_change::flagging::{Alike, conflicts};
 use crate::long_change::visit::{self, Visited};
 use crate::message::{adjacent, flags};
 use crate::retention::legal_hold::keep_or_release;
-use crate::schema::{
-    Action, Advance, Charge, Edit, Entry, FolderState, Plan, UID_ANSWERS_LEVEL, level,
-};
+use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan};
 use crate::{Answer, Flags, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
@@ -250,10 +247,7 @@ impl Plan {
                 source: self.uids,
                 first,
             },
-            Action::Expunge if level::allows(pages, UID_ANSWERS_LEVEL)? => {
-                Answer::Expunged(self.uids)
-            }
-            Action::Expunge => Answer::Done,
+            Action::Expunge => Answer::Expunged(self.uids),
         })
     }
 
@@ -359,7 +353,7 @@ impl Plan {
         );
         self.gather(&progress, pages, tree, advance);
         let progress = progress?;
-        advance.has_changed |= edits.has_flagged && level::allows(pages, RUNS_LEVEL)?;
+        advance.has_changed |= edits.has_flagged;
         for edit in [edits.source].into_iter().chain(edits.target) {
             edit.finish(pages, &mut mailbox.header)?;
         }

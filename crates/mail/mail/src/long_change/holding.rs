@@ -1,4 +1,4 @@
-//! What may go on beside a long change, at level 3: journal/beside-a-long-change.md.
+//! What may go on beside a long change: journal/beside-a-long-change.md.
 //!
 //! The change *holds* the one or two folders that it works on. Nobody may look at those, so it is still
 //! seen whole or not at all. The other folders can be read, and take changes that need only one step.

@@ -20,11 +20,10 @@ use candor_tree::{Progress, Tree};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
-use crate::folder::flag_runs::RUNS_LEVEL;
 use crate::job::meter::{Meter, Stride, WriteMeter};
 use crate::job::{Result, Stop};
 use crate::request::receipts;
-use crate::schema::{Advance, Intent, Receipt, Task, keys, level, records};
+use crate::schema::{Advance, Intent, Receipt, Task, keys, records};
 use crate::{Answer, CallId, Refusal};
 
 impl Task {
@@ -91,9 +90,7 @@ pub(crate) fn put_off(
     if mailbox.header.has_long_change {
         return Err(Stop::Unfinished);
     }
-    if level::allows(pages, RUNS_LEVEL)? {
-        holding::save(pages, &mailbox, &task, &advance)?;
-    }
+    holding::save(pages, &mailbox, &task, &advance)?;
     let tree = mailbox.tree()?;
     records::put(
         pages,
@@ -119,7 +116,7 @@ pub(crate) fn resume(
     let Intent { receipt: id, task } = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
     mailbox.saving_unix_seconds = advance.saved_unix_seconds;
-    if matches!(task, Task::Append(_)) && level::allows(pages, crate::UID_HISTORY_LEVEL)? {
+    if matches!(task, Task::Append(_)) {
         mailbox.header.doubt_numbering();
     }
     let (booked_bytes, was_applying) = (advance.booked_bytes(), advance.is_applying());

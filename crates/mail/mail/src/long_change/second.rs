@@ -13,15 +13,11 @@ use crate::account::mailbox::Mailbox;
 use crate::job::Result;
 use crate::job::meter::{Meter, Stride};
 use crate::request::receipts;
-use crate::schema::{Advance, Holding, Intent, Receipt, Task, keys, level, records};
-
-const SECOND_CHANGES_LEVEL: u64 = 5;
+use crate::schema::{Advance, Holding, Intent, Receipt, Task, keys, records};
 
 /// A change that still surveys its messages would not count the batch against the quota.
 pub(crate) fn may_begin(pages: &mut dyn ReadPages, mailbox: &Mailbox) -> Result<bool> {
-    if mailbox.holding.is_none_or(|it| it.second_target.is_some())
-        || !level::allows(pages, SECOND_CHANGES_LEVEL)?
-    {
+    if mailbox.holding.is_none_or(|it| it.second_target.is_some()) {
         return Ok(false);
     }
     let tree = mailbox.tree()?;

@@ -1,4 +1,4 @@
-//! Lists the accounts whose long change is unfinished, from level 5 on. So an active can finish one
+//! Lists the accounts whose long change is unfinished. So an active can finish one
 //! whose sender has died, though nobody asks for that account.
 
 use candor_store::{ReadPages, WritePages};
@@ -7,16 +7,13 @@ use candor_tree::{Key, KeyRange, join};
 use crate::Address;
 use crate::job::{Result, Stop};
 use crate::request::receipts::{LONG_CHANGE, TREE};
-use crate::schema::{level, records};
+use crate::schema::records;
 
-const LIST_LEVEL: u64 = 5;
 /// The others come up as these end.
 const MAX_READ_AT_ONCE: usize = 1024;
 
 pub(crate) fn add(pages: &mut dyn WritePages, account: &Address) -> Result<()> {
-    if level::allows(pages, LIST_LEVEL)? {
-        TREE.put(pages, &key(account), &[])?;
-    }
+    TREE.put(pages, &key(account), &[])?;
     Ok(())
 }
 

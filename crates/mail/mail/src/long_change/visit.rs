@@ -9,7 +9,6 @@ use crate::job::Result;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::long_change::flagging::Flagging;
 use crate::long_change::gathering::{self, Needs};
-use crate::message::copies;
 use crate::schema::{Action, Advance, CHUNK_UIDS, Entry, FlagChunk, Plan, RunFlags};
 
 /// Of changing one more message along with another, in the units of a meter.
@@ -97,10 +96,7 @@ impl Plan {
     ) {
         let needs = match &self.action {
             Action::Store { edit, .. } if RunFlags::can_hold(&edit.flags) => Needs::Nothing,
-            Action::Copy { .. } if copies::are_counted(pages).unwrap_or(true) => Needs::Entry,
-            Action::Copy { remove: false, .. } | Action::Expunge if advance.is_applying => {
-                Needs::EntryAndRecord
-            }
+            Action::Expunge if advance.is_applying => Needs::EntryAndRecord,
             _ => Needs::Entry,
         };
         let next_from = |uid: u32| self.uids.range(uid.max(advance.next.0)..).next();

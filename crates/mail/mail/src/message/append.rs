@@ -8,16 +8,14 @@ use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::validity;
 use crate::job::stop::increase;
-use crate::job::{Result, Stop, Time};
+use crate::job::{Result, Stop};
 use crate::message::{flags, stored};
-use crate::schema::{Charge, Entry, level};
+use crate::schema::{Charge, Entry};
 use crate::tails::worklist;
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES,
 };
-
-const LEVEL_OF_SAVING_TIMES: u64 = 3;
 
 impl Mailbox<'_> {
     pub fn append(
@@ -67,11 +65,6 @@ impl Mailbox<'_> {
             id_salt: self.id_salt,
         })
     }
-}
-
-/// What new entries get as their time of saving.
-pub(crate) fn saving_unix_seconds(pages: &mut dyn WritePages, now: Time) -> Result<u64> {
-    Ok(u64::from(level::allows(pages, LEVEL_OF_SAVING_TIMES)?) * now.unix_seconds)
 }
 
 pub(crate) fn checked_bytes(message: &NewMessage) -> Result<u64> {

@@ -9,9 +9,7 @@ use candor_tree::Tree;
 
 use crate::job::Result;
 use crate::schema::keys::{self, COPY_CHUNK_IDS};
-use crate::schema::{StoredId, level, records};
-
-const COPY_COUNTS_LEVEL: u64 = 4;
+use crate::schema::{StoredId, records};
 
 /// What became of the first so many ids. That is never none.
 pub(crate) enum Counted {
@@ -19,19 +17,12 @@ pub(crate) enum Counted {
     InRecords(usize),
 }
 
-pub(crate) fn are_counted(pages: &mut dyn ReadPages) -> Result<bool> {
-    level::allows(pages, COPY_COUNTS_LEVEL)
-}
-
 pub(crate) fn of(pages: &mut dyn ReadPages, tree: Tree, id: StoredId) -> Result<u8> {
     Ok(read_chunk(pages, tree, id)?[index_of(id)])
 }
 
 pub(crate) fn add(pages: &mut dyn WritePages, tree: Tree, ids: &[StoredId]) -> Result<Counted> {
-    match are_counted(pages)? {
-        true => count(pages, tree, ids, 1),
-        false => Ok(Counted::InRecords(ids.len())),
-    }
+    count(pages, tree, ids, 1)
 }
 
 pub(crate) fn take(pages: &mut dyn WritePages, tree: Tree, ids: &[StoredId]) -> Result<Counted> {

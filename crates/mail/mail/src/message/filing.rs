@@ -9,7 +9,7 @@ use crate::folder::folder_edit::FolderEdit;
 use crate::job::{Result, Stop};
 use crate::message::append::checked_bytes;
 use crate::message::{flags, stored};
-use crate::schema::{Charge, Entry, UID_ANSWERS_LEVEL, level};
+use crate::schema::{Charge, Entry};
 use crate::{Answer, Filing, MAX_FILINGS, NewMessage, Redirect, canonical_name};
 
 impl Mailbox<'_> {
@@ -76,9 +76,6 @@ impl Mailbox<'_> {
         }
         self.queue(pages, redirects, message, lasting.or(first), timeline)?;
         self.save(pages)?;
-        Ok(match level::allows(pages, UID_ANSWERS_LEVEL)? {
-            true => Answer::Filed(uids),
-            false => Answer::Done,
-        })
+        Ok(Answer::Filed(uids))
     }
 }

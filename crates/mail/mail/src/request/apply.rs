@@ -2,15 +2,14 @@
 
 use candor_store::WritePages;
 
-use super::{add_each, store_each};
+use super::{add_each, raising, store_each};
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, aliases, directory, doubt, former, stamping};
-use crate::folder::conversion;
+use crate::account::{accounts, aliases, directory, doubt, former};
 use crate::job::{Result, Stride, Time};
 use crate::message::uploads;
 use crate::quarantine::giving_up;
-use crate::retention::{self, legal_hold};
-use crate::schema::{Advance, Batch, Edit, Plan, Task, level};
+use crate::retention::legal_hold;
+use crate::schema::{Advance, Batch, Edit, Plan, Task};
 use crate::{Answer, Call, Change, RetentionChange, handover, long_change, outbox, transfer};
 
 pub(super) fn apply(
@@ -35,22 +34,17 @@ pub(super) fn apply(
         }
         _ => true,
     };
-    let saving_unix_seconds = crate::message::append::saving_unix_seconds(pages, now)?;
-    let has_object_ids = level::allows(pages, crate::OBJECT_IDS_LEVEL)?;
-    let has_uid_history = level::allows(pages, crate::UID_HISTORY_LEVEL)?;
     // It serves one opening. An account's first change gives it a tree, and so another listing.
     let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
         let mut mailbox = Mailbox::open_for(pages, address, fresh_listing.take(), change)?;
-        mailbox.saving_unix_seconds = saving_unix_seconds;
-        mailbox.id_salt = u64::from(has_object_ids) * mailbox.arrival.skips(now.skips);
+        mailbox.saving_unix_seconds = now.unix_seconds;
+        mailbox.id_salt = mailbox.arrival.skips(now.skips);
         mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
-        if has_uid_history {
-            let timeline = mailbox.arrival.timeline(now.timeline);
-            mailbox
-                .header
-                .enter(timeline, mailbox.arrival.skips(now.skips));
-        }
+        let timeline = mailbox.arrival.timeline(now.timeline);
+        mailbox
+            .header
+            .enter(timeline, mailbox.arrival.skips(now.skips));
         mailbox.invite_sweep(pages, change).map(|()| mailbox)
     };
     let begin_at = |pages: &mut dyn WritePages, mailbox, task, advance| {
@@ -73,11 +67,7 @@ pub(super) fn apply(
             let created = accounts::create(pages, new, folders, now)?;
             return Ok(Some(Answer::Created(created)));
         }
-        &Change::RaiseLevel { to } => {
-            stamping::begin(pages, to)?;
-            conversion::begin(pages, to)?;
-            level::raise(pages, to)?;
-        }
+        &Change::RaiseLevel { to } => raising::raise(pages, to)?,
         Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
@@ -113,9 +103,7 @@ pub(super) fn apply(
         }
         Change::CreateFolder { name, uses } => {
             let named = open(pages)?.create_folder(pages, name, *uses)?;
-            if level::allows(pages, crate::FOLDER_SALTS_LEVEL)? {
-                return Ok(Some(Answer::FolderCreated(named.id, named.id_salt)));
-            }
+            return Ok(Some(Answer::FolderCreated(named.id, named.id_salt)));
         }
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
@@ -260,30 +248,25 @@ pub(super) fn apply(
             let plan = Plan::remove(pages, &mailbox, *folder, uids)?;
             return expunge(pages, mailbox, plan);
         }
-        Change::Retention(change) => {
-            retention::require_level(pages)?;
-            match change {
-                RetentionChange::PlaceHold => legal_hold::place(pages, address, now)?,
-                RetentionChange::ReleaseHold => legal_hold::release(pages, address, now)?,
-                RetentionChange::KeepAgain { folder, message } => {
-                    return open(pages)?.keep_again(pages, folder, message).map(Some);
-                }
-                RetentionChange::NoteArrivals(sweep) => {
-                    open(pages)?.note_arrivals(pages, *sweep, now)?
-                }
-                RetentionChange::Expire { folder, sweep } => {
-                    let mailbox = open(pages)?;
-                    let (folder, uids) = mailbox.expired(pages, folder, *sweep, now)?;
-                    if !uids.is_empty() {
-                        mailbox.note_expiry(pages, folder.id)?;
-                    }
-                    return expunge(pages, mailbox, Plan::expunge_present(&folder, uids)?);
-                }
-                RetentionChange::CountTimeServed => {
-                    transfer::expiry::save_served_seconds(pages, now)?
-                }
+        Change::Retention(change) => match change {
+            RetentionChange::PlaceHold => legal_hold::place(pages, address, now)?,
+            RetentionChange::ReleaseHold => legal_hold::release(pages, address, now)?,
+            RetentionChange::KeepAgain { folder, message } => {
+                return open(pages)?.keep_again(pages, folder, message).map(Some);
             }
-        }
+            RetentionChange::NoteArrivals(sweep) => {
+                open(pages)?.note_arrivals(pages, *sweep, now)?
+            }
+            RetentionChange::Expire { folder, sweep } => {
+                let mailbox = open(pages)?;
+                let (folder, uids) = mailbox.expired(pages, folder, *sweep, now)?;
+                if !uids.is_empty() {
+                    mailbox.note_expiry(pages, folder.id)?;
+                }
+                return expunge(pages, mailbox, Plan::expunge_present(&folder, uids)?);
+            }
+            RetentionChange::CountTimeServed => transfer::expiry::save_served_seconds(pages, now)?,
+        },
         Change::GiveUp { folder, uid } => {
             let mailbox = open(pages)?;
             let plan = Plan::give_up(pages, &mailbox, folder, *uid)?;

@@ -3,6 +3,7 @@
 mod add_each;
 mod apply;
 mod query;
+mod raising;
 pub(crate) mod receipts;
 pub(crate) mod replies;
 mod store_each;
@@ -11,11 +12,10 @@ mod tidying;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
+use crate::account::directory;
 use crate::account::mailbox::Mailbox;
-use crate::account::{directory, stamping};
-use crate::folder::conversion;
 use crate::job::{Result, Stop, Stride, Time};
-use crate::schema::{BUSY_RECEIPTS_LEVEL, Receipt, level};
+use crate::schema::Receipt;
 use crate::{Address, Call, Change, Refusal, Reply, long_change, outbox, transfer};
 use apply::apply;
 pub(crate) use query::query;
@@ -58,9 +58,7 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
-            stamping::begin(pages, now.cluster_level.unwrap_or(0))?;
-            conversion::begin(pages, now.cluster_level.unwrap_or(0))?;
-            level::enter(pages, now.cluster_level)?;
+            raising::follow(pages, now.cluster_level)?;
             let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
@@ -105,9 +103,6 @@ pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> 
 pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
     match receipts::find(pages, call.id)? {
         Some(_) => Ok(()),
-        None if *refusal == Refusal::Busy && !level::allows(pages, BUSY_RECEIPTS_LEVEL)? => {
-            Err(Refusal::Unavailable.into())
-        }
         None => receipts::leave(pages, call.id, &Receipt::of_refusal(refusal.clone())?),
     }
 }
@@ -139,7 +134,7 @@ pub(crate) fn resume(
 ) -> Result<Progress> {
     match Mailbox::find(pages, address)? {
         Some(mailbox) if mailbox.header.has_long_change => {
-            level::enter(pages, None)?;
+            raising::follow(pages, None)?;
             long_change::resume(pages, mailbox, stride)
         }
         _ => long_change::unfinished::remove(pages, address).map(|()| Progress::Done),

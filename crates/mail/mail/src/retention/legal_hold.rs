@@ -15,8 +15,8 @@ use crate::job::{Result, Stop, Time};
 use crate::message::{adjacent, flags, stored};
 use crate::retention::undone_holds::UndoneHold;
 use crate::schema::keys::NameList;
+use crate::schema::records;
 use crate::schema::{Action, Advance, Entry, Hidden, LegalHold, Listing, Named, Plan};
-use crate::schema::{level, records};
 use crate::transfer::expiry;
 use crate::{
     Address, Answer, FolderId, HiddenId, ModSeq, NewMessage, Uid, UidValidity, canonical_name,
@@ -87,7 +87,7 @@ impl Mailbox<'_> {
             UndoneHold::NeverAny => false,
             UndoneHold::NotThisOne => doubt::is_raised(pages)?,
             UndoneHold::Possible => !doubt::are_confirmed(pages, now.timeline)?,
-        } && level::allows(pages, crate::RETENTION_LEVEL)?;
+        };
         if may_be_held {
             let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
             expiry::schedule_at(pages, self.address, soon, now)?;

@@ -11,9 +11,9 @@ use candor_tree::KeyRange;
 
 use crate::account::directory;
 use crate::handover::table;
-use crate::job::{Result, Stop};
-use crate::schema::{Listing, level};
-use crate::{Address, RETENTION_LEVEL, RetentionAnswer, RetentionQuery};
+use crate::job::Result;
+use crate::schema::Listing;
+use crate::{Address, RetentionAnswer, RetentionQuery};
 
 const MAX_SCANNED_ACCOUNTS: usize = 1024;
 
@@ -38,13 +38,6 @@ pub(crate) fn query(
             RetentionAnswer::ToSweep { accounts, next }
         }
     })
-}
-
-pub(crate) fn require_level(pages: &mut dyn ReadPages) -> Result<()> {
-    match level::allows(pages, RETENTION_LEVEL)? {
-        true => Ok(()),
-        false => Err(Stop::invalid("run `candor upgrade finish` first")),
-    }
 }
 
 /// What was picked, and the address to go on after.

@@ -80,7 +80,7 @@ record! {
         2 => uses: Uses,
         /// It was told to have none, so its name gives it none. From level 5 on.
         3 => has_no_use: bool,
-        /// Level 5. It goes into its MAILBOXID. See [`crate::FOLDER_SALTS_LEVEL`].
+        /// Level 5. The count of skips when it was made, which goes into its MAILBOXID.
         4 => id_salt: u64,
     }
 

@@ -8,11 +8,6 @@ use crate::job::{Result, Stop};
 use crate::{Answer, CallId, FolderId, ModSeq, Refusal, Revival, ScriptRefusal, Sending};
 use crate::{Uid, UidSet, UidValidity};
 
-/// From this level on, an expunge and a filing answer with their UIDs.
-pub(crate) const UID_ANSWERS_LEVEL: u64 = 4;
-/// From this level on, a receipt can say that its change waited too long.
-pub(crate) const BUSY_RECEIPTS_LEVEL: u64 = 4;
-
 record! {
     /// What every sending of one change has in common.
     #[derive(Clone, Copy, PartialEq)]

@@ -319,14 +319,17 @@ fn a_change_records_the_level_and_a_higher_one_refuses_changes() {
 }
 
 #[test]
-fn a_database_with_no_level_is_written_at_2_until_a_change_raises_it() {
+fn a_database_with_no_level_is_written_at_the_lowest_served_one_until_a_change_raises_it() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     (lone.write(|pages| records::delete(pages, Tree::fixed(1), &[7]))).unwrap();
     lone.must(ANN, create_folder("a"));
-    assert_eq!(lone.read(super::level::of).unwrap(), 2);
-    for to in [3, 3, 2] {
+    assert_eq!(
+        lone.read(super::level::of).unwrap(),
+        crate::LOWEST_SERVED_LEVEL
+    );
+    for to in [LEVEL, LEVEL, 2] {
         lone.must(ANN, crate::Change::RaiseLevel { to });
-        assert_eq!(lone.read(super::level::of).unwrap(), 3);
+        assert_eq!(lone.read(super::level::of).unwrap(), LEVEL);
     }
     let beyond = crate::Change::RaiseLevel { to: LEVEL + 1 };
     let call = lone.new_call(ANN, Operation::Change(beyond));

@@ -22,7 +22,6 @@ use crate::schema::summaries::{Kind, StoredSummary, SummaryKey, blocks};
 use crate::schema::{Action, Task, records};
 use crate::{Address, Filling, FolderId, PIECE_BYTES, SUMMARY_BLOCK_UIDS, Summary, UidSet};
 
-const LEVEL_OF_SUMMARIES: u64 = 3;
 /// Summaries do not count against the quota. Beyond these, a block begins anew with the latest.
 const MAX_SUMMARIES_A_BLOCK: usize = 96;
 const MAX_BYTES_A_MESSAGE: u64 = 40 << 10;
@@ -47,7 +46,7 @@ impl Mailbox<'_> {
             Mark::Present,
             start..=start + (SUMMARY_BLOCK_UIDS - 1),
         )?;
-        if reading::filling(pages, &folder)? != Some(filling) || !summary.uids.is_subset(&present) {
+        if reading::filling(&folder) != filling || !summary.uids.is_subset(&present) {
             return Ok(());
         }
         let bytes = limits::stored_bytes(summary.bytes.len() as u64);

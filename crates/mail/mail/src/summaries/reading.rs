@@ -4,7 +4,7 @@ use candor_store::ReadPages;
 use candor_tree::Tree;
 use candor_tree::value::Value;
 
-use super::{LEVEL_OF_SUMMARIES, tree_of};
+use super::tree_of;
 use crate::account::mailbox::Mailbox;
 use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
@@ -12,7 +12,7 @@ use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::message::stored::read_value;
 use crate::schema::summaries::{Kind, StoredSummary, SummaryKey, blocks};
-use crate::schema::{FolderState, level, records};
+use crate::schema::{FolderState, records};
 use crate::{
     Filling, FolderId, MAX_STRIPES_AT_ONCE, SUMMARY_STRIPES, Summaries, Summary, SummaryPart, Uid,
     UidSet,
@@ -21,10 +21,8 @@ use crate::{
 /// A reply ends with the summary that takes it beyond this.
 const REPLY_BYTES: u64 = 256 << 10;
 
-pub(super) fn filling(pages: &mut dyn ReadPages, folder: &FolderState) -> Result<Option<Filling>> {
-    let filling = Filling(folder.origin.map(|it| (it.transfer, it.modseq)));
-    let is_allowed = unless_damaged(level::allows(pages, LEVEL_OF_SUMMARIES))?;
-    Ok((is_allowed == Some(true)).then_some(filling))
+pub(super) fn filling(folder: &FolderState) -> Filling {
+    Filling(folder.origin.map(|it| (it.transfer, it.modseq)))
 }
 
 impl Mailbox<'_> {
@@ -48,7 +46,7 @@ impl Mailbox<'_> {
         let mut answer = Summaries {
             found: Vec::new(),
             next: None,
-            filling: filling(pages, &folder)?,
+            filling: Some(filling(&folder)),
         };
         let (Some(tree), Some(first), Some(last)) =
             (tree_of(pages, self.address)?, uids.min(), uids.max())

@@ -1,6 +1,5 @@
 use std::ops::RangeInclusive;
 
-use crate::schema::level;
 use crate::testing::lone::Lone;
 use crate::tests::support::*;
 use crate::*;
@@ -107,15 +106,4 @@ fn stripes_are_read_behind_the_head() {
         )
         .is_err()
     );
-}
-
-#[test]
-fn none_is_saved_below_level_3() {
-    let mut lone = Lone::new(64 << 20);
-    lone.write(|pages| level::set(pages, 2)).unwrap();
-    lone.must(ANN, create_accounts([ANN]));
-    lone.must(ANN, append(message(10)));
-    let inbox = lone.open(ANN, INBOX).folder.id;
-    lone.must(ANN, save(inbox, 1..=1, text(1, 10)));
-    assert!(first_uids(&mut lone, inbox).is_empty());
 }

@@ -16,9 +16,8 @@ use crate::job::Result;
 use crate::job::meter::WriteMeter;
 use crate::job::stop::unless_damaged;
 use crate::schema::tails::{STREAM, Stream};
-use crate::schema::{Header, StoredId, keys, level, records};
+use crate::schema::{Header, StoredId, keys, records};
 
-pub(crate) const TAILS_LEVEL: u64 = 4;
 /// A mailbox's tails are packed after so many deliveries. Each time, its last shared page is written again.
 pub(crate) const BATCH_MESSAGES: u64 = 16;
 
@@ -70,9 +69,6 @@ impl Worklist {
     }
 
     pub fn add(self, pages: &mut dyn WritePages, address: &Address) -> Result<()> {
-        if !level::allows(pages, TAILS_LEVEL)? {
-            return Ok(());
-        }
         let key = self.key(address);
         let is_listed = TREE.get(pages, &key).map(|it| it.is_some());
         match unless_damaged(is_listed.map_err(Into::into))? {

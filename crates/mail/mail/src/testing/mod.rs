@@ -1,5 +1,7 @@
 //! Mail without a cluster, for testing what is built on it.
 
+#[cfg(test)]
+pub(crate) mod aging;
 pub(crate) mod lone;
 #[cfg(test)]
 pub(crate) mod trio;

@@ -1,5 +1,5 @@
 //! What changes of a whole folder cost, with no page in the cache. `--nocapture`
-//! prints the table, `MESSAGES` sets the folder's size, and `LEVEL` the database's level.
+//! prints the table, and `MESSAGES` sets the folder's size.
 
 use std::time::Instant;
 
@@ -43,8 +43,8 @@ fn cost(lone: &mut Lone, change: Change) -> Cost {
     cost
 }
 
-fn costs(level: u64, messages: u32) -> [Cost; 7] {
-    let (mut lone, inbox) = Lone::with_accounts_at(level, CACHE_BYTES);
+fn costs(messages: u32) -> [Cost; 7] {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     let mail = append(NewMessage {
         prefix: text(1, 150),
         structure: text(2, 400),
@@ -66,7 +66,7 @@ fn costs(level: u64, messages: u32) -> [Cost; 7] {
     ]
     .map(|(name, change)| {
         let cost = cost(&mut lone, change);
-        println!("level {level}, {name:18} {cost:?}");
+        println!("{name:18} {cost:?}");
         cost
     })
 }
@@ -74,12 +74,11 @@ fn costs(level: u64, messages: u32) -> [Cost; 7] {
 #[test]
 fn a_store_of_a_whole_folder_is_one_step_and_other_steps_gather_their_misses() {
     let messages = std::env::var("MESSAGES").map_or(20_000, |it| it.parse().unwrap());
-    let level = std::env::var("LEVEL").map_or(LEVEL, |it| it.parse().unwrap());
-    let all = costs(level, messages);
+    let all = costs(messages);
     for cost in &all[2..] {
         assert!(cost.attempts <= 3 * cost.steps + 20, "{cost:?}");
     }
-    for cost in all[2..4].iter().filter(|_| level >= 4) {
+    for cost in &all[2..4] {
         assert!(cost.steps <= u64::from(messages / 1500 + 2), "{cost:?}");
     }
     let flag = &all[0];

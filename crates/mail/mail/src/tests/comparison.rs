@@ -60,17 +60,12 @@ struct World<'r> {
 
 #[test]
 fn the_pages_agree_with_a_plain_model() {
-    compare_at(crate::LEVEL);
+    compare(false);
 }
 
 #[test]
-fn those_of_level_3_do_too() {
-    compare_at(3);
-}
-
-#[test]
-fn those_of_level_2_do_too() {
-    compare_at(2);
+fn those_of_unconverted_folders_do_too() {
+    compare(true);
 }
 
 #[test]
@@ -78,10 +73,10 @@ fn they_do_while_they_are_converted_and_while_mail_passes_long_changes() {
     let mut reached = Reached::default();
     for seed in 0..6 {
         println!("seed {seed}");
-        let mut world = World::new(seed, 2, &mut reached);
+        let mut world = World::new(seed, &mut reached);
         world.grow();
         (0..100).for_each(|_| world.step(100));
-        world.lone.must(ANN, Change::RaiseLevel { to: 3 });
+        world.age();
         while world.convert() == Progress::More {
             (0..2).for_each(|_| world.step_and_deliver());
         }
@@ -95,17 +90,20 @@ fn they_do_while_they_are_converted_and_while_mail_passes_long_changes() {
     );
 }
 
-fn compare_at(level: u64) {
+fn compare(is_unconverted: bool) {
     let mut reached = Reached::default();
     // Reshaping empties the two folders that the sessions watch, so each seed also runs without it.
     for (seed, reshapes) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
         println!("seed {seed}, reshapes: {reshapes}");
-        let mut world = World::new(seed, level, &mut reached);
+        let mut world = World::new(seed, &mut reached);
         if seed >= 8 {
             world.grow();
         }
         let choices = if reshapes { 120 } else { 100 };
         for _ in 0..4 {
+            if is_unconverted {
+                world.age();
+            }
             (0..choices).for_each(|_| world.step(choices));
             world.check_invariants();
         }
@@ -126,8 +124,8 @@ fn compare_at(level: u64) {
 }
 
 impl<'r> World<'r> {
-    fn new(seed: u64, level: u64, reached: &'r mut Reached) -> Self {
-        let (mut lone, _) = Lone::with_accounts_at(level, TINY_CACHE_BYTES);
+    fn new(seed: u64, reached: &'r mut Reached) -> Self {
+        let (mut lone, _) = Lone::with_accounts(TINY_CACHE_BYTES);
         let (mut accounts, mut sessions) = (<[PlainAccount; 2]>::default(), Vec::new());
         for (person, who) in PEOPLE.into_iter().enumerate() {
             lone.must(who, create_folder(FOLDERS[1]));
@@ -329,21 +327,10 @@ impl<'r> World<'r> {
     }
 
     fn make(&mut self, person: usize, change: Change, uploaded: &[u8]) {
-        let level = self
-            .lone
-            .read(|pages| crate::schema::level::of(pages))
-            .unwrap();
         let expected = match self.accounts[person].apply(&change, uploaded) {
-            Ok(Answer::Expunged(_)) if level < crate::schema::UID_ANSWERS_LEVEL => Ok(Answer::Done),
-            Ok(Answer::Done)
-                if let Change::CreateFolder { name, .. } = &change
-                    && level >= FOLDER_SALTS_LEVEL =>
-            {
-                Ok(Answer::FolderCreated(
-                    self.accounts[person].folders[name].id,
-                    0,
-                ))
-            }
+            Ok(Answer::Done) if let Change::CreateFolder { name, .. } = &change => Ok(
+                Answer::FolderCreated(self.accounts[person].folders[name].id, 0),
+            ),
             expected => expected,
         };
         let mut call = (self.lone).new_call(PEOPLE[person], Operation::Change(change));

@@ -228,8 +228,9 @@ fn a_long_change_that_is_resumed_at_the_next_level_ends_as_if_nothing_had_come_b
         |_| rename(INBOX, "new"),
     ];
     // `None` if the change has fewer steps.
-    let run = |level, is_held, change: fn(FolderId) -> Change, cut_after: Option<usize>| {
-        let (mut lone, inbox) = Lone::with_accounts_at(level, CACHE_BYTES);
+    let run = |(is_old, is_held), change: fn(FolderId) -> Change, cut_after: Option<usize>| {
+        let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+        lone.write(|it| schema::level::set(it, LEVEL - 1)).unwrap();
         lone.fill(inbox, 4);
         for name in ["old/a", "old/b"] {
             lone.must(ANN, create_folder(name));
@@ -238,6 +239,9 @@ fn a_long_change_that_is_resumed_at_the_next_level_ends_as_if_nothing_had_come_b
         lone.must(ANN, add(inbox, set(EVERY), Flags::DELETED));
         if is_held {
             lone.must(ANN, super::retention::hold());
+        }
+        if is_old {
+            lone.age();
         }
         lone.stride = Stride::SHORTEST;
         let mut call = lone.new_call(ANN, Operation::Change(change(inbox)));
@@ -248,7 +252,7 @@ fn a_long_change_that_is_resumed_at_the_next_level_ends_as_if_nothing_had_come_b
                 return None;
             }
             lone.restart(CACHE_BYTES);
-            lone.must(BOB, Change::RaiseLevel { to: level + 1 });
+            lone.must(BOB, Change::RaiseLevel { to: LEVEL });
             lone.tidy();
         }
         lone.call(&call).unwrap();
@@ -256,11 +260,11 @@ fn a_long_change_that_is_resumed_at_the_next_level_ends_as_if_nothing_had_come_b
         (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
         Some(mail_of(&mut lone))
     };
-    for (level, is_held) in [(2, false), (3, false), (4, false), (4, true)] {
+    for kind in [(true, false), (false, false), (false, true)] {
         for (number, change) in changes.into_iter().enumerate() {
-            println!("level {level}, held: {is_held}, change {number}");
-            let expected = run(level, is_held, change, None).unwrap();
-            let ends = (0..).map_while(|steps| run(level, is_held, change, Some(steps)));
+            println!("old and held: {kind:?}, change {number}");
+            let expected = run(kind, change, None).unwrap();
+            let ends = (0..).map_while(|steps| run(kind, change, Some(steps)));
             assert!(ends.inspect(|it| assert_eq!(*it, expected)).count() >= 2);
         }
     }

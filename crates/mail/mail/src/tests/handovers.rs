@@ -282,9 +282,9 @@ fn a_target_refuses_a_second_inflow_until_the_first_is_cancelled() {
 #[test]
 fn an_account_that_arrives_unconverted_is_converted_however_late_its_slot_is_opened() {
     let (mut source, mut target) = (Lone::new(CACHE_BYTES), Lone::receiving());
-    source.cluster_level = Some(2);
     source.must(ANN, create_accounts([ANN]));
     source.must(ANN, append(message(10)));
+    source.age();
     source.copy_ann_to(&mut target);
     let convert = |lone: &mut Lone| {
         for _ in 0..10 {
@@ -350,7 +350,7 @@ fn a_third_restore_to_before_a_move_raises_the_uid_validity() {
 
 #[test]
 fn tails_stay_packed_and_the_target_closes_their_gaps() {
-    let (mut inbox, mut target) = (super::tails::Inbox::at(4), Lone::receiving());
+    let (mut inbox, mut target) = (super::tails::Inbox::new(), Lone::receiving());
     inbox.deliver(96, 2100..14_000);
     inbox.expunge((1..=96).step_by(2));
     inbox.lone.copy_ann_to(&mut target);
@@ -408,7 +408,7 @@ fn an_address_that_is_added_again_at_its_target_stays_below_a_later_restore_of_i
 
 #[test]
 fn an_account_that_leaves_a_database_leaves_its_lists_for_packing() {
-    let (mut inbox, mut target) = (super::tails::Inbox::at(4), Lone::receiving());
+    let (mut inbox, mut target) = (super::tails::Inbox::new(), Lone::receiving());
     inbox.deliver(16, 2100..14_000);
     inbox.expunge([3]);
     inbox.lone.copy_ann_to(&mut target);

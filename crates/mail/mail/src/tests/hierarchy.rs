@@ -313,36 +313,32 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
 
 #[test]
 fn a_usual_name_gives_no_use_once_it_is_told_to_have_none() {
-    for (level, is_taken, shown) in [(4, false, Uses::JUNK), (5, true, Uses::NONE)] {
-        let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
-        let (name, uses) = (|| "Spam".to_owned(), Uses::NONE);
-        lone.must(ANN, Change::CreateFolder { name: name(), uses });
-        let answer = lone.change(ANN, Change::SetUses { name: name(), uses });
-        assert_eq!((answer.is_ok(), lone.names(ANN)[1].uses), (is_taken, shown));
-    }
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let (name, uses) = (|| "Spam".to_owned(), Uses::NONE);
+    lone.must(ANN, Change::CreateFolder { name: name(), uses });
+    let answer = lone.change(ANN, Change::SetUses { name: name(), uses });
+    assert_eq!(
+        (answer.is_ok(), lone.names(ANN)[1].uses),
+        (true, Uses::NONE)
+    );
 }
 
 #[test]
 fn a_use_that_is_taken_from_one_folder_makes_no_other_expire() {
-    for (level, is_taken) in [(4, false), (5, true)] {
-        for (name, new_uses) in [("Trash", Uses::NONE), ("Corbeille", Uses::ARCHIVE)] {
-            let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
-            for (name, uses) in [
-                ("Deleted Items".into(), Uses::NONE),
-                (name.into(), Uses::TRASH),
-            ] {
-                lone.must(ANN, Change::CreateFolder { name, uses });
-            }
-            let (name, uses) = (name.into(), new_uses);
-            let answer = lone.change(ANN, Change::SetUses { name, uses });
-            let other = lone
-                .names(ANN)
-                .into_iter()
-                .find(|it| it.name == "Deleted Items");
-            assert_eq!(
-                (answer.is_ok(), other.unwrap().uses),
-                (is_taken, Uses::NONE)
-            );
+    for (name, new_uses) in [("Trash", Uses::NONE), ("Corbeille", Uses::ARCHIVE)] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        for (name, uses) in [
+            ("Deleted Items".into(), Uses::NONE),
+            (name.into(), Uses::TRASH),
+        ] {
+            lone.must(ANN, Change::CreateFolder { name, uses });
         }
+        let (name, uses) = (name.into(), new_uses);
+        let answer = lone.change(ANN, Change::SetUses { name, uses });
+        let other = lone
+            .names(ANN)
+            .into_iter()
+            .find(|it| it.name == "Deleted Items");
+        assert_eq!((answer.is_ok(), other.unwrap().uses), (true, Uses::NONE));
     }
 }

@@ -3,19 +3,17 @@ use crate::testing::lone::Lone;
 use crate::{Answer, Change, Query};
 
 #[test]
-fn the_latest_day_stays_and_none_is_written_for_an_older_build_to_meet() {
-    for (level, unix_day) in [(3, 0), (4, 20_001)] {
-        let (mut lone, _) = Lone::with_accounts_at(level, 1 << 20);
-        for unix_day in [20_000, 20_001, 19_999] {
-            lone.must(ANN, Change::NoteLogin { unix_day });
-        }
-        assert_eq!(
-            lone.ask(ANN, Query::LastLogin),
-            Ok(Answer::LastLogin { unix_day })
-        );
-        assert_eq!(
-            lone.ask(BOB, Query::LastLogin),
-            Ok(Answer::LastLogin { unix_day: 0 })
-        );
+fn the_latest_day_stays() {
+    let (mut lone, _) = Lone::with_accounts(1 << 20);
+    for unix_day in [20_000, 20_001, 19_999] {
+        lone.must(ANN, Change::NoteLogin { unix_day });
     }
+    assert_eq!(
+        lone.ask(ANN, Query::LastLogin),
+        Ok(Answer::LastLogin { unix_day: 20_001 })
+    );
+    assert_eq!(
+        lone.ask(BOB, Query::LastLogin),
+        Ok(Answer::LastLogin { unix_day: 0 })
+    );
 }

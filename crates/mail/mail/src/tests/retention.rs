@@ -279,15 +279,6 @@ fn the_longest_names_and_keywords_are_kept_within_the_bounds_of_a_step() {
 }
 
 #[test]
-fn below_level_4_nothing_of_it_is_stored() {
-    let (mut lone, _) = Lone::with_accounts_at(3, CACHE_BYTES);
-    for change in [hold(), note(lone.sweep_now())] {
-        let refused = lone.change(ANN, change);
-        assert!(matches!(refused, Err(Refusal::Invalid(why)) if why.contains("upgrade finish")));
-    }
-}
-
-#[test]
 fn trash_that_is_renamed_to_junk_gets_a_whole_period() {
     let mut lone = Lone::with_folders(&[("Trash", Uses::NONE)]);
     assert_eq!([0, 5].map(|days| lone.sweep_after(days).len()), [0, 0]);

@@ -1,5 +1,5 @@
 use super::support::*;
-use crate::schema::{Entry, keys, level, records};
+use crate::schema::{Entry, keys, records};
 use crate::*;
 
 impl Lone {
@@ -13,13 +13,11 @@ impl Lone {
 }
 
 #[test]
-fn from_level_3_an_entry_has_the_time_at_which_it_came_into_its_folder() {
+fn an_entry_has_the_time_at_which_it_came_into_its_folder() {
     let mut lone = Lone::new(CACHE_BYTES);
-    lone.write(|pages| level::set(pages, 2)).unwrap();
     for change in [
         create_accounts([ANN]),
         append(message(9)),
-        Change::RaiseLevel { to: 3 },
         append(message(9)),
         create_folder("a"),
     ] {
@@ -33,7 +31,7 @@ fn from_level_3_an_entry_has_the_time_at_which_it_came_into_its_folder() {
     lone.must(ANN, copy(inbox, set(EVERY), "a", false));
     assert_eq!(
         [lone.saved(INBOX, 1), lone.saved(INBOX, 2)],
-        [(0, 1), (start, 2)]
+        [(start, 1), (start, 2)]
     );
     assert_eq!(
         [lone.saved("a", 1), lone.saved("a", 8192)],

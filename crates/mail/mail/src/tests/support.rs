@@ -144,16 +144,15 @@ pub fn is_over_limit<T>(result: Result<T, Refusal>) -> bool {
 impl Lone {
     /// With accounts for Ann and Bob. Also returns the id that both their INBOXes have.
     pub fn with_accounts(cache_bytes: usize) -> (Self, FolderId) {
-        Self::with_accounts_at(LEVEL, cache_bytes)
-    }
-
-    pub fn with_accounts_at(level: u64, cache_bytes: usize) -> (Self, FolderId) {
         let mut lone = Self::new(cache_bytes);
-        lone.write(|pages| schema::level::set(pages, level))
-            .unwrap();
         lone.must(ANN, create_accounts([ANN, BOB]));
         let inbox = lone.open(ANN, INBOX).folder.id;
         (lone, inbox)
+    }
+
+    /// As if an early release had written it.
+    pub fn age(&mut self) {
+        self.write(crate::testing::aging::age_database).unwrap();
     }
 
     pub fn new_call(&mut self, who: &str, operation: Operation) -> Call {

@@ -22,8 +22,8 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn at(level: u64) -> Self {
-        let (lone, id) = Lone::with_accounts_at(level, CACHE_BYTES);
+    pub fn new() -> Self {
+        let (lone, id) = Lone::with_accounts(CACHE_BYTES);
         Self {
             lone,
             id,
@@ -72,21 +72,21 @@ impl Inbox {
 
 #[test]
 fn the_file_takes_about_a_kilobyte_more_than_each_body() {
-    for (lengths, level_3_bytes) in [(2100..4800, 13_000), (20_000..70_000, 8000)] {
-        let [before, after] = [3, 4].map(|level| {
-            let mut inbox = Inbox::at(level);
-            inbox.deliver(2000, lengths.clone());
-            inbox.assert_whole();
-            inbox.overhead_bytes(inbox.lone.store.page_count())
-        });
-        println!("bodies of {lengths:?}: {before} bytes more at level 3, and {after} at level 4");
-        assert!(before > level_3_bytes && after < 1200);
+    for lengths in [2100..4800, 20_000..70_000] {
+        let mut inbox = Inbox::new();
+        inbox.deliver(2000, lengths.clone());
+        inbox.assert_whole();
+        let bytes = inbox.overhead_bytes(inbox.lone.store.page_count());
+        assert!(
+            bytes < 1200,
+            "bodies of {lengths:?} take {bytes} bytes more"
+        );
     }
 }
 
 #[test]
 fn scattered_expunges_leave_no_room_unused() {
-    let mut inbox = Inbox::at(4);
+    let mut inbox = Inbox::new();
     inbox.deliver(1600, 2100..14_000);
     inbox.expunge((1..=1600).filter(|uid| uid % 4 > 0));
     inbox.assert_whole();
@@ -98,7 +98,7 @@ fn scattered_expunges_leave_no_room_unused() {
 
 #[test]
 fn thousands_of_tails_of_one_byte_take_no_long_step() {
-    let mut inbox = Inbox::at(4);
+    let mut inbox = Inbox::new();
     inbox.deliver(2000, PAYLOAD_BYTES + 1..PAYLOAD_BYTES + 2);
     inbox.expunge([1000]);
     let start = inbox.lone.store.end().position;
@@ -109,7 +109,7 @@ fn thousands_of_tails_of_one_byte_take_no_long_step() {
 
 #[test]
 fn a_tail_that_outlives_many_neighbours_stays_in_a_few_fragments() {
-    let mut inbox = Inbox::at(4);
+    let mut inbox = Inbox::new();
     inbox.deliver(2, 14_000..14_001);
     let tree = inbox.lone.tree(ANN).unwrap();
     for _ in 0..100 {
@@ -129,7 +129,7 @@ fn a_tail_that_outlives_many_neighbours_stays_in_a_few_fragments() {
 
 #[test]
 fn an_expunge_of_neighbours_leaves_no_gap_in_a_page_that_it_has_freed() {
-    let mut inbox = Inbox::at(4);
+    let mut inbox = Inbox::new();
     // With this seed, closing gaps shuffles the tails so that the last expunge comes to a page twice.
     inbox.random = ChaCha8Rng::seed_from_u64(1660);
     inbox.deliver(48, 2100..9000);

@@ -91,8 +91,8 @@ fn with_unstamped_accounts(added_at: u64) -> Lone {
 /// No value that is shown may change by it.
 fn finish_upgrade(lone: &mut Lone) {
     let before = lone.validity(INBOX);
-    lone.cluster_level = Some(3);
-    lone.must(ANN, Change::RaiseLevel { to: 3 });
+    lone.cluster_level = Some(LEVEL);
+    lone.must(ANN, Change::RaiseLevel { to: LEVEL });
     lone.tidy();
     assert_eq!(lone.validity(INBOX), before);
 }

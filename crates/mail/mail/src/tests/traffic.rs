@@ -163,18 +163,22 @@ fn a_delivery_and_a_flag_change_little_more_than_one_page_of_the_index() {
 }
 
 /// Of a delivery, and of packing its tail later. The bodies' lengths differ by up to `spread_bytes`.
-fn kilobytes_with_packing(level: u64, spread_bytes: usize) -> [u64; 2] {
-    let (mut lone, _) = Lone::with_accounts_at(level, CACHE_BYTES);
+fn kilobytes_with_packing(packs: bool, spread_bytes: usize) -> [u64; 2] {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let mut random = ChaCha8Rng::seed_from_u64(1);
     (0..2000).for_each(|_| _ = lone.must(ANN, mail(3000)));
-    lone.tidy();
+    if packs {
+        lone.tidy();
+    }
     let [mut delivery, mut packing] = <[Traffic; 2]>::default();
     for _ in 0..ROUNDS {
         let bytes = PACKED_BYTES - spread_bytes / 2 + random.random_range(0..=spread_bytes);
         delivery.add(&mut lone, mail(bytes));
-        packing.add_packing(&mut lone);
+        if packs {
+            packing.add_packing(&mut lone);
+        }
     }
-    println!("at level {level}, with lengths {spread_bytes} apart:");
+    println!("packing: {packs}, with lengths {spread_bytes} apart:");
     [
         delivery.mean_kilobytes("deliver 75 kB"),
         packing.mean_kilobytes("pack its tail"),
@@ -183,7 +187,8 @@ fn kilobytes_with_packing(level: u64, spread_bytes: usize) -> [u64; 2] {
 
 #[test]
 fn packing_leaves_a_delivery_as_it_was_and_costs_a_quarter_of_one() {
-    assert!(kilobytes_with_packing(4, 0)[0] <= 650);
-    let [[before, _], [after, packing]] = [3, 4].map(|it| kilobytes_with_packing(it, PAGE_BYTES));
+    assert!(kilobytes_with_packing(true, 0)[0] <= 650);
+    let [[before, _], [after, packing]] =
+        [false, true].map(|it| kilobytes_with_packing(it, PAGE_BYTES));
     assert!(after <= before + 5 && packing <= after / 4 + 10);
 }

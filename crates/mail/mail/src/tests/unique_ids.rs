@@ -246,13 +246,13 @@ fn a_name_whose_account_a_forcing_undid_has_a_floor() {
 
 #[test]
 fn a_new_account_is_above_one_of_another_database_that_gave_up_its_name_at_level_4() {
-    let (mut earlier_holder, _) = Lone::with_accounts_at(4, CACHE_BYTES);
+    let (mut earlier_holder, _) = Lone::with_accounts(CACHE_BYTES);
     earlier_holder.transfer("Old", KEPT);
     earlier_holder.must(ANN, create_folder("Work"));
     let mut lone = Lone::new(CACHE_BYTES);
-    lone.cluster_level = Some(4);
     lone.must(BOB, create_accounts([BOB]));
-    lone.cluster_level = Some(5);
+    // Level 4 kept no count of the skips that its ids had heeded.
+    (lone.write(|it| Ok(account::graveyard::TREE.delete(it, &[0, 0])?))).unwrap();
     lone.must(ANN, create_accounts([ANN]));
     assert!(lone.validity(INBOX).0 > earlier_holder.validity("Work").0);
 }
@@ -264,7 +264,7 @@ fn a_name_that_may_have_been_freed_at_level_4_has_a_floor() {
         Change::EditNames(NameEdit::SetName { name, version })
     };
     for freeing in [set_name("later@example.org", 1), Change::DeleteAccount] {
-        let (mut lone, _) = Lone::with_accounts_at(4, CACHE_BYTES);
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
         lone.must(ANN, create_folder("Work"));
         let shown = lone.validity("Work").0;
         if !matches!(freeing, Change::DeleteAccount) {

@@ -19,10 +19,9 @@ use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::message::stored;
-use crate::schema::{FolderState, Origin, Past, SourceSample, Spent, level};
+use crate::schema::{FolderState, Origin, Past, SourceSample, Spent};
 use crate::{Uid, UidValidity};
 
-const SAMPLES_LEVEL: u64 = 5;
 /// For one account, beside that of INBOX. It keeps the record small.
 const MAX_SAMPLES: usize = 48;
 /// The start of a message has the trace of its delivery.
@@ -81,9 +80,6 @@ impl Transfer<'_, '_> {
         is_vouched_for: bool,
         (validity, name): (UidValidity, &str),
     ) -> Result<()> {
-        if !level::allows(pages, SAMPLES_LEVEL)? {
-            return Ok(());
-        }
         Past::edit(pages, self.mailbox.tree()?, |past| match is_vouched_for {
             true => past.trusted_transfer = Some(self.id),
             false => (past.spent.samples)
@@ -99,7 +95,7 @@ impl Transfer<'_, '_> {
         folder: &mut FolderState,
         origin: Origin,
     ) -> Result<()> {
-        if origin.renumbered_from().is_some() || !level::allows(pages, SAMPLES_LEVEL)? {
+        if origin.renumbered_from().is_some() {
             return Ok(());
         }
         let (tree, validity) = (self.mailbox.tree()?, origin.source_validity());

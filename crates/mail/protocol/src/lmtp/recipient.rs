@@ -271,10 +271,7 @@ async fn has_folder(
     account: &Address,
     name: &str,
 ) -> Result<bool, Refusal> {
-    let query = match service.level() >= candor_mail::HAS_FOLDER_LEVEL {
-        true => Query::HasFolder { name: name.into() },
-        false => Query::Folder { name: name.into() },
-    };
+    let query = Query::HasFolder { name: name.into() };
     match service.ask(account, Operation::Query(query)).await {
         Err(refusal) if refusal.is_temporary() => Err(refusal),
         answer => Ok(answer.is_ok()),

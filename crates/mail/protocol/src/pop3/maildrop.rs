@@ -1,14 +1,14 @@
 //! INBOX as it was at the login, and what the session means to do with it.
 
+use candor_mail::MessageSize;
 use candor_mail::{
     Address, Answer, Change, FlagEdit, Flags, Folder, FolderId, INBOX, Incarnation, Message,
 };
-use candor_mail::{MessageSize, SIZES_LEVEL};
 use candor_mail::{ModSeq, Operation, Packed, Query, Refusal, Request, Uid, UidSet, UidValidity};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::room::Seat;
-use super::uidls::{self, KEPT_UIDLS_LEVEL, Kept, WITHHELD};
+use super::uidls::{self, Kept, WITHHELD};
 use crate::MailService;
 
 /// What a kept name takes beside its text.
@@ -112,15 +112,6 @@ impl<S: MailService> Maildrop<S> {
         if self.kept.is_some() || self.listed.is_empty() {
             return Ok(());
         }
-        // The database may have heard of the level before this node.
-        if self.service.level() < KEPT_UIDLS_LEVEL
-            && matches!(
-                self.ask(Query::Level).await?,
-                Answer::Level(..KEPT_UIDLS_LEVEL)
-            )
-        {
-            return Ok(());
-        }
         let (mut kept, mut memory) = (Kept::new(), self.seat.claim(0).await?);
         for part in 0.. {
             let mut more = match self.ask(Query::Uidls { part }).await? {
@@ -148,16 +139,6 @@ impl<S: MailService> Maildrop<S> {
     }
 
     async fn sizes(&self, uids: UidSet) -> Result<(Vec<MessageSize>, Option<Uid>), Refusal> {
-        if self.service.level() < SIZES_LEVEL {
-            let (messages, next) = self.messages(uids, 0).await?;
-            let sizes = messages.iter().map(|it| MessageSize {
-                uid: it.uid,
-                bytes: it.bytes,
-                is_seen: it.flags.has(Flags::SEEN),
-                has_keywords: !it.flags.keywords.is_empty(),
-            });
-            return Ok((sizes.collect(), next));
-        }
         let folder = self.folder;
         match self.ask(Query::Sizes { folder, uids }).await? {
             Answer::Sizes { sizes, next } => Ok((sizes, next)),
@@ -204,9 +185,6 @@ impl<S: MailService> Maildrop<S> {
     /// It does not ask whether the client still waits: many leave right after QUIT, and it names only
     /// messages that the client has seen listed.
     pub async fn remove_deleted(&self) -> Result<UidSet, Refusal> {
-        if !self.removes_in_one_change() {
-            return self.flag_and_expunge().await;
-        }
         let (folder, uids) = (self.folder, self.deleted.clone());
         match self
             .call(Operation::Change(Change::Remove { folder, uids }))
@@ -214,28 +192,6 @@ impl<S: MailService> Maildrop<S> {
         {
             Answer::Expunged(uids) => Ok(uids),
             _ => Err(Refusal::InDoubt),
-        }
-    }
-
-    pub fn removes_in_one_change(&self) -> bool {
-        self.service.level() >= candor_mail::CHECKED_CHANGES_LEVEL
-    }
-
-    /// Until an upgrade is finished. Other sessions can see the flag between the two changes.
-    async fn flag_and_expunge(&self) -> Result<UidSet, Refusal> {
-        let (folder, uids) = (self.folder, Some(self.deleted.clone()));
-        self.add_flag(self.deleted.clone(), Flags::DELETED).await?;
-        match self
-            .call(Operation::Change(Change::Expunge { folder, uids }))
-            .await?
-        {
-            Answer::Expunged(uids) if uids == self.deleted => Ok(uids),
-            // An IMAP session may have taken a flag away in between.
-            _ if !self.messages(self.deleted.clone(), 0).await?.0.is_empty() => {
-                Err(Refusal::InDoubt)
-            }
-            Answer::Expunged(uids) => Ok(uids),
-            _ => Ok(self.deleted.clone()),
         }
     }
 

@@ -201,9 +201,8 @@ async fn remove_deleted(
     maildrop: &Maildrop<impl MailService>,
     login: &impl Login,
 ) -> Result<(), Failure> {
-    let is_one_change = maildrop.removes_in_one_change();
     let removed = maildrop.remove_deleted().await;
-    let is_undone = is_one_change && removed.as_ref().is_err_and(|it| *it != Refusal::InDoubt);
+    let is_undone = removed.as_ref().is_err_and(|it| *it != Refusal::InDoubt);
     let uids = removed.as_ref().unwrap_or(&maildrop.deleted);
     // A deleted account's events have been erased, and its address may be another's by now.
     let is_ousted = matches!(
@@ -215,7 +214,6 @@ async fn remove_deleted(
             id: EventId::draw(),
             account: Some(maildrop.account().as_str()),
             client: &login.describe_client(),
-            // With two changes they may have been flagged, whatever the refusal.
             outcome: if removed.is_ok() {
                 Outcome::Ok
             } else {

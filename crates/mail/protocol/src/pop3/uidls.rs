@@ -6,7 +6,7 @@
 //! ```text
 //! 1 <UIDVALIDITY of INBOX>     the version first
 //! <UID> <name>                 a line for each message
-//! <UID> <nothing>              from level 5 on, for one that the source's POP3 did not offer
+//! <UID> <nothing>              for one that the source's POP3 did not offer
 //! ```
 
 use std::collections::BTreeMap;
@@ -14,8 +14,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use candor_mail::{MAX_UIDL_PART_BYTES, Uid, UidValidity};
 
-pub const KEPT_UIDLS_LEVEL: u64 = 4;
-pub const WITHHELD_LEVEL: u64 = 5;
 /// In place of a name: a POP3 client had deleted the message, and the source had only given it a keyword.
 /// It is not offered for as long as it has any keyword.
 pub const WITHHELD: &str = "";

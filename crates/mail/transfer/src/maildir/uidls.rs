@@ -3,24 +3,21 @@
 use std::fs;
 use std::path::PathBuf;
 
-use candor_mail::{Answer, INBOX, Query, Refusal, Uid};
+use candor_mail::{INBOX, Uid};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{WITHHELD, WITHHELD_LEVEL, decode, usual};
+use candor_protocol::pop3::uidls::{WITHHELD, decode, usual};
 
 use super::format::{UID_LIST, parse_uidls};
 use super::survey::survey;
 use super::{Directory, Draft, UidList};
 use crate::pump::off_thread;
-use crate::{Account, Error, Excluded, Omission, Omitted, Result};
+use crate::{Account, Error, Excluded, Result};
 
 /// The messages that POP3 does not offer, in the form of one part of the stored UIDLs. Dovecot ignores it.
 const WITHHELD_LIST: &str = "candor-pop3-withheld";
 
 /// After a pass. A name that is kept already stays.
-pub async fn bring_uidls(
-    root: PathBuf,
-    account: &Account<impl MailService>,
-) -> Result<Option<Omission>> {
+pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<()> {
     let read = move || {
         let root = Directory::root(&root)?;
         Result::Ok((list_of_inbox(&root)?, root.read(WITHHELD_LIST)?))
@@ -33,7 +30,7 @@ pub async fn bring_uidls(
         withheld.filter(|list| first_line.is_ok_and(|it| list.starts_with(it.as_bytes())));
     let mut kept = parse_uidls(&text);
     if kept.is_empty() {
-        return Ok(None);
+        return Ok(());
     }
     let inbox = account.origins(&[INBOX.into()]).await?.pop();
     let validity = inbox
@@ -41,29 +38,18 @@ pub async fn bring_uidls(
         .folder
         .uid_validity;
     kept.retain(|&uid, name| name.as_bytes() != usual(validity, uid));
-    if let Some(list) = withheld
-        && matches!(
-            account.query(Query::Level).await?,
-            Answer::Level(WITHHELD_LEVEL..)
-        )
-    {
+    if let Some(list) = withheld {
         kept.extend(decode(validity, &list).unwrap_or_default());
     }
     if kept.is_empty() {
-        return Ok(None);
+        return Ok(());
     }
-    let before = match account.kept_uidls(validity).await {
-        // The cluster's upgrade is not finished.
-        Err(Error::Refused(Refusal::Invalid(why))) => {
-            return Ok(Some(Omitted::Identity.of(format!("POP3's UIDLs: {why}"))));
-        }
-        before => before?,
-    };
+    let before = account.kept_uidls(validity).await?;
     kept.extend(before.clone());
     if kept != before {
         account.store_uidls(validity, &kept).await?;
     }
-    Ok(None)
+    Ok(())
 }
 
 /// INBOX may have a directory of its own.

@@ -45,7 +45,6 @@ use votes::{Vote, Votes};
 /// It does not divide 100 ms, so that pings cannot keep step with a processor quota.
 const BUSY_TICK: Duration = Duration::from_millis(60);
 const IDLE_TICK: Duration = Duration::from_millis(500);
-const LEVEL_OF_QUICK_COPIES: u64 = 4;
 const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
 
 /// In the order in which they explain each other: a storm keeps the processor busy, and a starved
@@ -112,13 +111,6 @@ enum Content {
     Vote(Option<Vote>),
     /// One of its disks is slow, and these copies are on others. Level 4.
     QuickCopies(Copies),
-}
-
-impl HealthMessage {
-    /// One that is not is left unsent.
-    pub fn is_known_at(&self, level: u64) -> bool {
-        level >= LEVEL_OF_QUICK_COPIES || !matches!(self.0, Content::QuickCopies(_))
-    }
 }
 
 #[derive(Default)]

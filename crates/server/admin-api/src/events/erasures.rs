@@ -32,8 +32,6 @@ const OTHER_KEEPERS: usize = 2;
 /// So neither one lost disk loses an order, nor one slow disk delays the answer.
 const SAVES_BEFORE_ANSWER: usize = 2;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
-/// An older release would take a pending order in the file for a final one.
-const PENDING_ORDERS_LEVEL: u64 = 5;
 /// No deletion is sent this late.
 const PENDING_FOR: Duration = Duration::from_secs(600);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -132,9 +130,6 @@ impl Events {
     }
 
     async fn spread_order(self, time: Timestamp, order: Order) {
-        if !self.host.keeps_events() {
-            return;
-        }
         let (me, mut others) = (self.host.me(), self.nodes_up());
         others.retain(|&it| it != me);
         others.sort_by_key(|&it| (self.host.is_suspect(it), it < me, it));
@@ -300,8 +295,7 @@ impl Events {
     }
 
     async fn save_orders(&self, file: &Path) -> bool {
-        let (path, mut orders) = (file.to_owned(), self.erasures.orders.lock().clone());
-        orders.retain(|_, it| it.awaits.is_none() || self.host.level() >= PENDING_ORDERS_LEVEL);
+        let (path, orders) = (file.to_owned(), self.erasures.orders.lock().clone());
         let save = move || replace_private(&path, &serde_json::to_string(&orders)?);
         matches!(spawn_blocking(save).await, Ok(Ok(())))
     }

@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Events, QUICK_ANSWER_TIMEOUT, Question};
 
-const LAST_LOGIN_LEVEL: u64 = 4;
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SAVES_AT_ONCE: usize = 32;
@@ -26,9 +25,6 @@ fn day_of(time: Timestamp) -> u32 {
 
 /// Zero if there is none.
 async fn saved_day(service: &HostService, account: &Address) -> Result<u32, Refusal> {
-    if service.host.level() < LAST_LOGIN_LEVEL {
-        return Ok(0);
-    }
     match service
         .ask(account, Operation::Query(Query::LastLogin))
         .await?
@@ -76,7 +72,7 @@ impl Events {
             sleep_until(next_round).await;
             next_round = Instant::now() + logins.save_interval;
             let unsaved = logins.all();
-            if unsaved.is_empty() || self.host.level() < LAST_LOGIN_LEVEL {
+            if unsaved.is_empty() {
                 continue;
             }
             // A saved day never goes back, so one wrong clock must not choose it.

@@ -32,7 +32,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Overseer;
-pub(crate) use tokens::VOUCHING_LEVEL;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// For answers from memory.

@@ -8,9 +8,6 @@ use candor_replica::NodeId;
 use super::revocations::SAVE_TIMEOUT;
 use super::{ANSWER_TIMEOUT, Events, QUICK_ANSWER_TIMEOUT, Question};
 
-/// From this level on, every node answers these questions.
-pub(crate) const VOUCHING_LEVEL: u64 = 5;
-
 impl Events {
     pub(crate) async fn gather_tokens(&self) {
         self.overseer.await_data_folder(QUICK_ANSWER_TIMEOUT).await;
@@ -28,9 +25,7 @@ impl Events {
 
     /// Until most nodes have answered once.
     pub(crate) async fn gather_tokens_after_start(&self) {
-        if !self.has_gathered_tokens.load(Ordering::Relaxed)
-            && !(1..VOUCHING_LEVEL).contains(&self.host.level())
-        {
+        if !self.has_gathered_tokens.load(Ordering::Relaxed) {
             self.gather_tokens().await;
         }
     }

@@ -76,7 +76,7 @@ pub(super) async fn set(State(admin): Shared, body: Bytes) -> Result<Json<Expiry
         junk_seconds,
         allow_short,
     } = parse_body(&body)?;
-    admin.require_retention_level().await?;
+    admin.host().await_level().await?;
     match trash_seconds.into_iter().chain(junk_seconds).min() {
         Some(0) => {
             let why = "a period is not 0. To keep mail for ever, give `never`, or null";

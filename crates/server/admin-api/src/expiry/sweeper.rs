@@ -123,9 +123,7 @@ impl Sweeper {
 
     async fn sweep_database(&mut self, database: DatabaseId) -> Result<(), PutOff> {
         let (host, mut after) = (self.service.host.clone(), None);
-        if host.level() < candor_mail::RETENTION_LEVEL {
-            return Err(Refusal::Unavailable.into());
-        }
+        host.await_level().await?;
         host.ask_database(database, change(RetentionChange::CountTimeServed))
             .await?;
         host.ask_database(database, Operation::Query(Query::AccountsConfirmed))

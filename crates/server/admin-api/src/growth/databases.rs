@@ -15,7 +15,6 @@ use tokio::time::{sleep, timeout};
 use crate::archive::{flush_one, saved_through};
 use crate::status::Survey;
 
-const LEVEL_OF_SOURCE_TIMELINES: u64 = 4;
 const COPIES_TIMEOUT: Duration = Duration::from_secs(15);
 const COPIES_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,10 +24,6 @@ pub(super) struct HostDatabases(pub Host, pub Coordinator);
 impl Databases for HostDatabases {
     fn count(&self) -> u32 {
         self.0.layout().database_count()
-    }
-
-    fn level(&self) -> u64 {
-        self.0.level()
     }
 
     fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
@@ -90,10 +85,9 @@ impl Databases for HostDatabases {
     }
 
     async fn raise_forcings_above(&self, timeline: Epoch) -> Result<(), String> {
-        let timeline = (self.0.level() >= LEVEL_OF_SOURCE_TIMELINES).then_some(timeline);
         let raise = |orders: &mut Orders| {
             let highest = &mut orders.members.highest_source_timeline;
-            *highest = timeline.max(*highest);
+            *highest = Some(timeline).max(*highest);
             Ok::<_, CoordinatorError>(())
         };
         let raised = self.1.change_orders(raise).await;

@@ -15,7 +15,6 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::databases::HostDatabases;
-use super::plans::LEVEL_OF_PLANS;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// A cluster that has not grown has tables of slots only if a first attempt to grow died.
@@ -53,8 +52,7 @@ async fn grow_when_ordered(mover: Mover<HostDatabases>, coordinator: Coordinator
                 _ if is_stuck => moved.and(mover.clear_up(None).await),
                 _ => moved,
             };
-            let awaits_quarantine = matches!(outcome, Err(MoveError::Quarantined(..)))
-                && host.level() >= LEVEL_OF_PLANS;
+            let awaits_quarantine = matches!(outcome, Err(MoveError::Quarantined(..)));
             let problem = outcome.err().map(|it| it.to_string());
             match &problem {
                 Some(problem) => tracing::warn!(problem, "slots could not move; trying again"),

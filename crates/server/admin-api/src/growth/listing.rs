@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{ALIASES_LEVEL, AddressUse, Operation, Query, Refusal, SlotRange};
 use candor_mail::{Address, Answer, Export, Exported, MAX_LISTED_ACCOUNTS};
+use candor_mail::{AddressUse, Operation, Query, Refusal, SlotRange};
 use tokio::time::{Instant, sleep};
 
 /// Between a release and its opening, each of the two databases names the other.
@@ -66,22 +66,9 @@ async fn ask_owner(
     let first_owner = host.layout().database_of(slots.first);
     let (mut database, started) = (first_owner, Instant::now());
     while started.elapsed() < OWNER_TIMEOUT {
-        // This node may not have heard of the level yet.
-        let has_names = host.level() >= ALIASES_LEVEL
-            || matches!(
-                (host.ask_database(database, Operation::Query(Query::Level))).await?,
-                Answer::Level(ALIASES_LEVEL..)
-            );
         let after = after.clone();
-        let query = Operation::Query(Query::Export(match has_names {
-            true => Export::Directory { slots, after },
-            false => Export::Served { slots, after },
-        }));
+        let query = Operation::Query(Query::Export(Export::Directory { slots, after }));
         match host.ask_database(database, query).await {
-            Ok(Answer::Exported(Exported::Served { found, last_slot })) => {
-                let plain = |address| (address, AddressUse::Account { name: None });
-                return Ok((found.into_iter().map(plain).collect(), last_slot));
-            }
             Ok(Answer::Exported(Exported::Directory { found, last_slot })) => {
                 return Ok((found, last_slot));
             }

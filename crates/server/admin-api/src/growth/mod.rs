@@ -29,7 +29,6 @@ const MAX_DATABASES: u32 = 16_384;
 /// Five times what a server is meant for. Each copy takes its log's size at once, so this is what
 /// stops a mistyped number, which nothing could take back.
 const MAX_COPIES_PER_NODE: u32 = 240;
-const GROWTH_LEVEL: u64 = 3;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -97,9 +96,7 @@ pub(super) async fn order(State(admin): Shared, body: Bytes) -> Result<Json<Grow
     let present = layout.databases + known.added_databases.len() as u32;
     check_number(&admin, present, to)?;
     let mut added = place(&admin, to - present).await?;
-    if host.level() >= plans::LEVEL_OF_PLANS
-        && let Some(mut plan) = plans::with(layout, &known.added_databases)
-    {
+    if let Some(mut plan) = plans::with(layout, &known.added_databases) {
         plan.share_out(DatabaseId(present), to);
         plans::store(plan, &mut added);
     }
@@ -162,12 +159,7 @@ fn check_number(admin: &Admin, present: u32, to: u32) -> Result<(), ApiError> {
             "{nodes} nodes take at most {most} databases"
         )));
     }
-    match admin.host().level() >= GROWTH_LEVEL {
-        true => Ok(()),
-        false => Err(cannot_grow(
-            "its upgrade is not finished; run `candor upgrade finish`",
-        )),
-    }
+    Ok(())
 }
 
 async fn place(admin: &Admin, count: u32) -> Result<Vec<AddedDatabase>, ApiError> {

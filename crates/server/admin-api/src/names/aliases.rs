@@ -59,7 +59,7 @@ pub(crate) async fn add(
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let (alias, AliasTarget { account }) = (alias.parse::<Address>()?, parse_body(&body)?);
-    admin.require_aliases().await?;
+    admin.host().await_level().await?;
     let account = admin.account_named(&account).await?;
     note_account(&account.first_address, account.name());
     if alias == *account.name() {
@@ -76,7 +76,7 @@ pub(crate) async fn import(
     body: Bytes,
 ) -> Result<Json<ImportedAliases>, ApiError> {
     let NewAliases { aliases } = parse_body(&body)?;
-    admin.require_aliases().await?;
+    admin.host().await_level().await?;
     if aliases.len() > MAX_IMPORTED {
         let rule = format!("nothing was imported: send at most {MAX_IMPORTED} aliases at once");
         return Err(ApiError::BadRequest(rule));
@@ -110,7 +110,7 @@ pub(crate) async fn delete(
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let address: Address = address.parse()?;
-    admin.require_aliases().await?;
+    admin.host().await_level().await?;
     let alias = match admin.meaning(&address).await? {
         Meaning::Unused => return Err(NameError::NoAlias(address).into()),
         Meaning::Orphan { alias, .. } => alias,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use candor_cluster::ValidityMarks;
 use candor_disk::DatabaseId;
 use candor_login::Meaning;
-use candor_mail::{Address, AddressUse, Refusal, VALIDITY_MARKS_LEVEL};
+use candor_mail::{Address, AddressUse, Refusal};
 use candor_store::Epoch;
 use tokio::sync::Mutex;
 
@@ -36,7 +36,7 @@ struct Search {
 impl Admin {
     pub(super) async fn note_first_rename(&self) -> Result<(), ApiError> {
         let marks = ValidityMarks {
-            has_had_renames: self.host().level() >= VALIDITY_MARKS_LEVEL,
+            has_had_renames: true,
             ..ValidityMarks::default()
         };
         self.note_marks(marks).await

@@ -11,7 +11,7 @@ mod validities;
 
 use axum::http::StatusCode;
 use candor_login::{Meaning, NamedAccount, retire_name};
-use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, Change, NameEdit, Operation};
+use candor_mail::{Address, Alias, Answer, Change, NameEdit, Operation};
 use candor_mail::{Refusal, Reply, Request};
 use candor_protocol::MailService;
 
@@ -19,8 +19,6 @@ use crate::{Admin, ApiError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NameError {
-    #[error("older nodes know no aliases or renames; run `candor upgrade finish` first")]
-    UpgradeUnfinished,
     #[error("there is no account {0}")]
     NoAccount(Address),
     #[error("{0} is no alias")]
@@ -54,7 +52,7 @@ pub enum NameError {
 impl NameError {
     pub(crate) fn status(&self) -> StatusCode {
         match self {
-            Self::UpgradeUnfinished | Self::NotPlain(_) => StatusCode::BAD_REQUEST,
+            Self::NotPlain(_) => StatusCode::BAD_REQUEST,
             Self::NoAccount(_) | Self::NoAlias(_) | Self::OnlyAlias { .. } => StatusCode::NOT_FOUND,
             Self::NamesInDoubt(_) => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::CONFLICT,
@@ -96,13 +94,6 @@ pub(crate) fn request_for(account: &NamedAccount, change: Change) -> Request {
 }
 
 impl Admin {
-    async fn require_aliases(&self) -> Result<(), ApiError> {
-        self.host().await_level().await?;
-        (self.host().level() >= ALIASES_LEVEL)
-            .then_some(())
-            .ok_or(NameError::UpgradeUnfinished.into())
-    }
-
     pub(crate) async fn meaning(&self, address: &Address) -> Result<Meaning, Refusal> {
         Meaning::of(&self.service, address).await
     }

@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use candor_login::{Meaning, NamedAccount};
-use candor_mail::{ALIASES_LEVEL, Address, Alias, Answer, NameEdit, Operation, Query, Refusal};
+use candor_mail::{Address, Alias, Answer, NameEdit, Operation, Query, Refusal};
 use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub(crate) async fn run(
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let (from, NewName { to }) = (address.parse()?, parse_body(&body)?);
-    admin.require_aliases().await?;
+    admin.host().await_level().await?;
     let account = match admin.account_named(&from).await {
         // An earlier try has got through.
         Err(ApiError::Name(NameError::OnlyAlias { account, .. })) if account == to => {
@@ -65,9 +65,6 @@ impl Admin {
         let mut masters = self.master_users.iter();
         if let Some(master) = masters.find(|it| [to, &account.first_address].contains(it)) {
             return Err(NameError::IsMaster(master.clone()).into());
-        }
-        if account.name() != to {
-            self.require_claimable(account, to).await?;
         }
         self.note_first_rename().await?;
         let is_new_alias = self.point(to, account, Some(version)).await?;
@@ -126,9 +123,6 @@ impl Admin {
 
     /// The alias at that address, if a rename has ever claimed it. Its account may be gone.
     pub(crate) async fn claimed_alias(&self, name: &Address) -> Result<Option<Alias>, Refusal> {
-        if !self.service.has_reached(ALIASES_LEVEL, name).await? {
-            return Ok(None);
-        }
         match self
             .service
             .ask(name, Operation::Query(Query::Profile(None)))

@@ -13,9 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Overseer;
-use crate::events::VOUCHING_LEVEL;
 
-const LATER_RACKS_LEVEL: u64 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MEMBERS_READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
@@ -123,10 +121,7 @@ impl Overseer {
     /// For what the coordinator says. A removed host may still be able to write there, so a token
     /// counts only on the word of a node: see `events::tokens`.
     pub fn learn(&self, news: &Membership) {
-        match (1..VOUCHING_LEVEL).contains(&self.0.host.level()) {
-            true => self.learn_from_node(news),
-            false => self.learn_from_node(&news.without_grants()),
-        }
+        self.learn_from_node(&news.without_grants());
     }
 
     pub fn learn_from_node(&self, news: &Membership) {
@@ -207,9 +202,6 @@ impl Overseer {
             .and_then(|it| it.rack.clone());
         if !self.0.cluster.added.contains(&me) {
             return std::future::pending().await;
-        }
-        while self.0.host.level() < LATER_RACKS_LEVEL {
-            sleep(RETRY_PAUSE).await;
         }
         loop {
             let known = changes.borrow_and_update().later_racks.get(&me).cloned();

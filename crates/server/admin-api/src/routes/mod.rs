@@ -114,6 +114,7 @@ impl Admin {
     pub fn into_router(self) -> Router {
         let (admin, mut router) = (Arc::new(self), Router::new());
         tokio::spawn(admin.events.clone().keep_learning_databases());
+        tokio::spawn(crate::upgrade::reach_served_level(admin.clone()));
         for Route { about, handler } in table::all() {
             let (path, guard) = (
                 about.path,

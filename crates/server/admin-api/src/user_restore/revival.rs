@@ -1,9 +1,7 @@
 //! The account that a restore fills: the one that its order was meant for, or else a deleted one made again.
 
 use candor_login::Secret;
-use candor_mail::{
-    Account, AccountId, Address, Answer, Change, Query, REVIVE_AS_LEVEL, Refusal, Revival,
-};
+use candor_mail::{Account, AccountId, Address, Answer, Change, Query, Refusal, Revival};
 
 use super::fenced::Fenced;
 use super::reader::{Reader, unexpected};
@@ -66,14 +64,11 @@ pub(super) async fn prepare(
     };
     if order.meant.is_none() {
         let (name, namespace) = (name.clone(), namespace.clone());
-        let revive = match admin.host().level() >= REVIVE_AS_LEVEL {
-            true => Change::ReviveAs {
-                was,
-                locked,
-                name,
-                namespace,
-            },
-            false => plain.clone(),
+        let revive = Change::ReviveAs {
+            was,
+            locked,
+            name,
+            namespace,
         };
         let made = admin.change(user, revive).await?;
         done.is_locked = made == Answer::Revival(Revival::MadeLocked);

@@ -14,8 +14,6 @@ use super::{Coordinator, CoordinatorError};
 use crate::membership::GrowthOrder;
 use crate::{Levels, Membership};
 
-const COUNTED_ORDERS_LEVEL: u64 = 4;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Orders {
@@ -55,27 +53,21 @@ impl Orders {
 
     /// A change is counted like that of a drain.
     pub fn set_rebalancing(&mut self, is_wanted: bool) {
-        if self.rebalancing != is_wanted && self.counts_rebalancing() {
+        if self.rebalancing != is_wanted {
             let changes = &mut self.members.rebalance_changes;
             *changes = Some(count_change(*changes, is_wanted));
         }
         self.rebalancing = is_wanted;
     }
 
-    /// From level 4 on the nodes save it too.
+    /// The nodes save it too.
     pub fn set_growing_to(&mut self, to: Option<u32>) {
         let order = &mut self.members.growth_order;
-        if self.growing_to != to && (self.levels.cluster >= COUNTED_ORDERS_LEVEL || order.is_some())
-        {
+        if self.growing_to != to {
             let changes = order.map_or(0, |it| it.changes).saturating_add(1);
             *order = Some(GrowthOrder { changes, to });
         }
         self.growing_to = to;
-    }
-
-    /// A count proves the level, even if a restored coordinator has not got that back yet.
-    fn counts_rebalancing(&self) -> bool {
-        self.levels.cluster >= COUNTED_ORDERS_LEVEL || self.members.rebalance_changes.is_some()
     }
 
     /// Puts back what a node knows, and the coordinator has lost. Orders that an older release
@@ -90,7 +82,7 @@ impl Orders {
         for &node in &self.draining {
             self.members.drain_changes.entry(node).or_insert(1);
         }
-        if self.rebalancing && self.counts_rebalancing() {
+        if self.rebalancing {
             self.members.rebalance_changes.get_or_insert(1);
         }
         if let Some(changes) = self.members.rebalance_changes {

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use candor_cluster::{Layout, Membership};
-use candor_mail::LOWEST_WRITTEN_LEVEL;
+use candor_mail::is_too_old_to_serve;
 use candor_process::files::{FolderLock, Inode};
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
@@ -34,6 +34,8 @@ const NEXT_OWNER_FILE: &str = "owner.new";
 const LAYOUT_FILE: &str = "layout";
 /// Absent until a node is added or removed.
 const MEMBERS_FILE: &str = "members";
+/// Builds of level 1 refuse a folder with this level.
+const LOWEST_CLAIMED_LEVEL: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub struct DataFolder {
@@ -153,7 +155,7 @@ impl DataFolder {
         }
         let level = match stamp.level {
             0 if !has_lost_stamp => 0,
-            found => found.max(LOWEST_WRITTEN_LEVEL),
+            found => found.max(LOWEST_CLAIMED_LEVEL),
         };
         // Before anything else is written there. After a failure, the node's scrub tries again.
         if is_stamp_readable {
@@ -307,10 +309,10 @@ impl DataFolder {
         }
     }
 
-    /// Whether claiming it would raise its level, and so shut out the build that wrote it.
+    /// Whether its level must rise before mail is served, which shuts out releases before 0.4.0.
     pub fn needs_conversion(path: &Path) -> bool {
         let text = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
-        text.is_some_and(|it| (1..LOWEST_WRITTEN_LEVEL).contains(&Stamp::parse(&it).level))
+        text.is_some_and(|it| is_too_old_to_serve(Stamp::parse(&it).level))
     }
 }
 

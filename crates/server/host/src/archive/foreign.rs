@@ -9,16 +9,11 @@ use tokio::time::timeout;
 use super::marks::COORDINATOR_TIMEOUT;
 use crate::Host;
 
-/// Below it, only the memory of the node that found the log has the record.
-const FOREIGN_LOG_LEVEL: u64 = 5;
-
 impl Host {
     pub(super) async fn foreign_log(&self, database: DatabaseId) -> Option<ForeignLog> {
         let known = &self.0.archive.get()?.foreign_logs;
         let read = self.with_coordinator(async move |it| it.foreign_log(database).await);
-        if self.level() >= FOREIGN_LOG_LEVEL
-            && let Ok(Ok(Some((after, end)))) = timeout(COORDINATOR_TIMEOUT, read).await
-        {
+        if let Ok(Ok(Some((after, end)))) = timeout(COORDINATOR_TIMEOUT, read).await {
             known.lock().insert(database, ForeignLog { after, end });
         }
         known.lock().get(&database).copied()
@@ -29,12 +24,10 @@ impl Host {
         if let Some(archive) = self.0.archive.get() {
             archive.foreign_logs.lock().insert(database, log);
         }
-        if self.level() >= FOREIGN_LOG_LEVEL {
-            _ = (self.with_coordinator(async move |it| {
-                it.record_foreign_log(database, log.after, log.end).await
-            }))
-            .await;
-        }
+        _ = (self.with_coordinator(async move |it| {
+            it.record_foreign_log(database, log.after, log.end).await
+        }))
+        .await;
     }
 
     /// The numbers of the archive's databases that the cluster does not have. They are the concern

@@ -12,7 +12,6 @@ use crate::peers::Asker;
 use crate::wire::{Frame, Question, Response};
 use crate::{Host, NodeReport, archive};
 
-const LEVEL_OF_DETOURS: u64 = 5;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SENDING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NODES_TRIED: usize = 2;
@@ -108,10 +107,7 @@ impl Host {
     }
 
     async fn ask_through(&self, through: NodeId, node: NodeId, passed: Passed) -> Response {
-        match self.level() >= LEVEL_OF_DETOURS {
-            true => self.ask(through, Question::Pass(node, passed)).await,
-            false => Response::Nothing,
-        }
+        self.ask(through, Question::Pass(node, passed)).await
     }
 
     pub(crate) fn pass_on(&self, to: NodeId, passed: Passed, asker: Asker) {

@@ -16,8 +16,6 @@ use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
-/// The first level whose builds all know [`DiskOrder::Forget`].
-const FORGET_LEVEL: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum DiskOrder {
@@ -68,11 +66,6 @@ impl Host {
         disk: DiskNumber,
         order: DiskOrder,
     ) -> Result<(), DiskRefusal> {
-        if matches!(order, DiskOrder::Forget) && node != self.me() && self.level() < FORGET_LEVEL {
-            let why =
-                format!("until `candor upgrade finish`, only node {node} itself takes this order");
-            return Err(DiskRefusal::Unusable(why));
-        }
         let asking = self.ask(node, Question::Disk(disk, order));
         match tokio::time::timeout(ORDER_TIMEOUT, asking).await {
             Ok(Response::Disk(outcome)) => outcome,

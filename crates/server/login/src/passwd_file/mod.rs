@@ -44,7 +44,6 @@ pub struct PasswdFile<'a> {
 }
 
 pub struct Entry<'a> {
-    number: usize,
     pub line: &'a str,
     pub address: Address,
     pub secret: Secret,
@@ -76,8 +75,6 @@ enum Problem {
     ExtraField,
     #[error("Candor cannot enforce `{0}`")]
     Restricted(&'static str),
-    #[error("this form of password hash is taken only after `candor upgrade finish`")]
-    UnusualHash,
 }
 
 impl<'a> PasswdFile<'a> {
@@ -92,7 +89,7 @@ impl<'a> PasswdFile<'a> {
             if line.trim().is_empty() || line.starts_with('#') {
                 continue;
             }
-            match file.entry((number, line), defaults, &mut seen) {
+            match file.entry(line, defaults, &mut seen) {
                 Ok(entry) => file.entries.push(entry),
                 Err(problem) => file.bad_lines.push(BadLine { number, problem }),
             }
@@ -100,20 +97,9 @@ impl<'a> PasswdFile<'a> {
         file
     }
 
-    /// For a cluster whose older nodes could not check them.
-    pub fn refuse_unusual_hashes(&mut self) {
-        let unusual = self
-            .entries
-            .extract_if(.., |it| it.secret.is_unusual_hash());
-        self.bad_lines.extend(unusual.map(|it| BadLine {
-            number: it.number,
-            problem: Problem::UnusualHash,
-        }));
-    }
-
     fn entry(
         &mut self,
-        (number, line): (usize, &'a str),
+        line: &'a str,
         defaults: &Defaults,
         seen: &mut HashSet<Address>,
     ) -> Result<Entry<'a>, Problem> {
@@ -134,7 +120,6 @@ impl<'a> PasswdFile<'a> {
         }
         let quota_bytes = self.extra_fields(fields.next().unwrap_or_default())?;
         Ok(Entry {
-            number,
             line,
             address,
             secret,

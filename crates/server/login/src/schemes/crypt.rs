@@ -99,16 +99,6 @@ impl<'a> Crypt<'a> {
         }
     }
 
-    pub fn is_unusual(&self) -> bool {
-        match self.kind {
-            Kind::Des | Kind::Bcrypt => false,
-            Kind::SignedBcrypt => true,
-            Kind::Md5 { salt } | Kind::Sha256 { salt, .. } | Kind::Sha512 { salt, .. } => {
-                !salt.iter().all(|it| DIGITS.contains(it))
-            }
-        }
-    }
-
     pub fn may_ignore_part_of(&self, password: &[u8]) -> bool {
         match self.kind {
             Kind::Des => password.len() >= 8 || !password.is_ascii(),

@@ -8,7 +8,7 @@ use argon2::password_hash::phc::PasswordHash;
 use argon2::password_hash::{Error, PasswordHasher, PasswordVerifier};
 use argon2::{Argon2, Params};
 use base64::engine::{GeneralPurpose, general_purpose::PAD};
-use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use md5::Md5;
 use sha1::Sha1;
 use sha2::{Digest, Sha256, Sha512};
@@ -70,21 +70,6 @@ impl Secret {
             Hash::parse(&stored)?;
         }
         Ok(Self::Hashed(stored))
-    }
-
-    /// `$2x$`, a salt beyond crypt's digits, or loose base64. Releases before 0.4.0 can check none of them.
-    pub fn is_unusual_hash(&self) -> bool {
-        let Self::Hashed(stored) = self else {
-            return false;
-        };
-        match Hash::parse(stored) {
-            Ok(Hash::Crypt(crypt)) => crypt.is_unusual(),
-            Ok(Hash::Digest { .. }) => {
-                let (_, text) = split_scheme(stored, None);
-                hex::decode(text).is_err() && BASE64_STANDARD.decode(text).is_err()
-            }
-            _ => false,
-        }
     }
 }
 

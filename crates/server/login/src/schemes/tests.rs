@@ -64,16 +64,6 @@ fn dovecots_hashes_fit_their_password_alone() {
 }
 
 #[test]
-fn only_hashes_that_earlier_releases_cannot_check_are_unusual() {
-    for (hashes, expected) in [(HASHES, false), (UNUSUAL_HASHES, true)] {
-        for hash in hashes.lines() {
-            let secret = Secret::import(hash, None).unwrap();
-            assert_eq!(secret.is_unusual_hash(), expected, "{hash}");
-        }
-    }
-}
-
-#[test]
 fn the_bcrypt_with_signed_bytes_ignores_what_it_does_in_dovecot() {
     let hash = "{BLF-CRYPT}$2x$05$b0KiL/AMfI6eE.yIqhQzl.pL/DN9L4waM0SMAq0j4ld3ol3IeamuS";
     let verdicts = [PASSWORD, "Sésame 1", "sésame 2"].map(|it| fits(hash, it));

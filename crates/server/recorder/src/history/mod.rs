@@ -33,7 +33,6 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 
 pub struct EventHistory {
     queue: Arc<Queue>,
-    may_store: Box<dyn Fn() -> bool + Send + Sync>,
     files: Mutex<Files>,
     pub(crate) deletions: Arc<Mutex<Deletions>>,
     /// Held for one sealed file at a time, so that no search meets a block that is half erased.
@@ -73,15 +72,9 @@ fn now_ms() -> u64 {
 }
 
 impl EventHistory {
-    pub fn new(
-        folder: PathBuf,
-        bounds: Bounds,
-        queue: Arc<Queue>,
-        may_store: Box<dyn Fn() -> bool + Send + Sync>,
-    ) -> Self {
+    pub fn new(folder: PathBuf, bounds: Bounds, queue: Arc<Queue>) -> Self {
         Self {
             queue,
-            may_store,
             files: Mutex::new(Files::new(folder, bounds)),
             deletions: Arc::default(),
             sealed_turn: Mutex::default(),
@@ -126,7 +119,7 @@ impl EventHistory {
     fn store_waiting(&self, files: &mut Files) -> io::Result<()> {
         let batch = self.queue.take();
         let text = self.deletions.lock().sift(batch.text);
-        let stored = match !text.is_empty() && (self.may_store)() {
+        let stored = match !text.is_empty() {
             true => files.append(&text, now_ms()),
             false => Ok(()),
         };

@@ -18,12 +18,7 @@ fn open(folder: &Path, bytes: u64) -> EventHistory {
         bytes,
         age: Duration::from_millis(30 * DAY_MS),
     };
-    EventHistory::new(
-        folder.join("events"),
-        bounds,
-        Queue::new(1 << 20).into(),
-        Box::new(|| true),
-    )
+    EventHistory::new(folder.join("events"), bounds, Queue::new(1 << 20).into())
 }
 
 fn account(number: u64) -> String {

@@ -9,10 +9,9 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// At level 2. Ann has 16,384 messages, and Bob one.
+/// At level 2. Ann has 16,384 messages, and Bob one. The next change begins their conversion.
 fn with_mail() -> (Trio, FolderId) {
     let mut trio = Trio::new();
-    trio.set_level(2);
     trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
     trio.change(ANN, append(message(10))).unwrap();
     let last_piece = vec![b'b'; 9000].into();
@@ -34,6 +33,12 @@ fn with_mail() -> (Trio, FolderId) {
         trio.change(ANN, copy(inbox.id, set(EVERY), INBOX, false))
             .unwrap();
     }
+    let replica = &mut trio.active_mut().replica;
+    let job = replica.new_job();
+    replica
+        .write(job, crate::testing::aging::age_database)
+        .unwrap();
+    trio.run_for(SECOND);
     (trio, inbox.id)
 }
 
@@ -46,7 +51,7 @@ fn a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped() {
     let (mut trio, inbox) = with_mail();
     let sample = list(inbox, (1..=16_384).step_by(9).collect(), ModSeq(3), 0);
     let before = trio.ask(ANN, sample.clone());
-    trio.change(ANN, Change::RaiseLevel { to: 3 }).unwrap();
+    trio.change(ANN, Change::RaiseLevel { to: LEVEL }).unwrap();
     let mut restarts = 0;
     while is_converting(&mut trio) {
         trio.restart();
@@ -59,6 +64,15 @@ fn a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped() {
     trio.change(ANN, add(inbox, set(EVERY), Flags::DRAFT))
         .unwrap();
     assert!(trio.active().log_end() - start < 100_000);
+}
+
+#[test]
+fn the_step_from_a_served_level_converts_nothing() {
+    let mut trio = Trio::new();
+    trio.set_level(LOWEST_SERVED_LEVEL);
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    trio.change(ANN, Change::RaiseLevel { to: LEVEL }).unwrap();
+    assert!(!is_converting(&mut trio));
 }
 
 #[test]
@@ -75,7 +89,7 @@ fn a_quarantined_mailbox_is_converted_by_a_later_walk() {
         Ok(Answer::Quarantined(true))
     );
     trio.scrubs = false;
-    trio.change(ANN, Change::RaiseLevel { to: 3 }).unwrap();
+    trio.change(ANN, Change::RaiseLevel { to: LEVEL }).unwrap();
     trio.run_for(10 * SECOND);
     assert!(is_converting(&mut trio));
 
@@ -95,7 +109,7 @@ fn a_conversion_ends_though_the_page_with_its_place_is_lost() {
         if is_lost_first {
             trio.lose(&graveyard);
         }
-        trio.change(ANN, Change::RaiseLevel { to: 4 }).unwrap();
+        trio.change(ANN, Change::RaiseLevel { to: LEVEL }).unwrap();
         if !is_lost_first {
             trio.lose(&graveyard);
         }

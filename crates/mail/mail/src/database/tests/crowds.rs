@@ -8,9 +8,8 @@ use crate::testing::trio::Trio;
 use crate::tests::support::*;
 use crate::*;
 
-fn with_512_messages(level: u64) -> (Trio, FolderId) {
+fn with_512_messages() -> (Trio, FolderId) {
     let mut trio = Trio::new();
-    trio.set_level(level);
     trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
     trio.change(ANN, append(message(10))).unwrap();
     let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
@@ -36,7 +35,7 @@ fn store_long_keywords(trio: &mut Trio, inbox: FolderId, session: usize) -> Call
 #[test]
 fn calls_that_wait_for_a_long_change_add_no_steps_to_a_turn() {
     let most_uncommitted_bytes = |waiters: usize| {
-        let (mut trio, inbox) = with_512_messages(4);
+        let (mut trio, inbox) = with_512_messages();
         // With no modest account about, no share holds them back.
         trio.run_for(Duration::from_secs(20));
         let mut calls = vec![store_long_keywords(&mut trio, inbox, 0)];
@@ -80,7 +79,7 @@ fn crowd_of_retries(trio: &mut Trio, inbox: FolderId) -> Vec<Call> {
 
 #[test]
 fn retries_in_a_long_queue_are_refused_for_every_sending() {
-    let (mut trio, inbox) = with_512_messages(4);
+    let (mut trio, inbox) = with_512_messages();
     let refused = crowd_of_retries(&mut trio, inbox);
     for call in &refused {
         assert_eq!(trio.take_answer(call), Some(Err(Refusal::FoundBusy)));
@@ -93,7 +92,7 @@ fn retries_in_a_long_queue_are_refused_for_every_sending() {
 
 #[test]
 fn a_retry_in_a_long_queue_gets_the_answer_of_a_sending_that_ran() {
-    let (mut trio, inbox) = with_512_messages(4);
+    let (mut trio, inbox) = with_512_messages();
     let mut made = store_long_keywords(&mut trio, inbox, 0);
     let answer = trio.call(made.clone()).unwrap();
     made.id.is_retry = true;
@@ -106,12 +105,4 @@ fn a_retry_in_a_long_queue_gets_the_answer_of_a_sending_that_ran() {
         trio.run_for(Duration::from_secs(1));
     }
     assert_eq!(trio.take_answer(&made), Some(Ok(answer)));
-}
-
-#[test]
-fn below_level_4_such_a_refusal_leaves_no_receipt() {
-    let (mut trio, inbox) = with_512_messages(3);
-    for call in crowd_of_retries(&mut trio, inbox) {
-        assert_eq!(trio.take_answer(&call), Some(Err(Refusal::Unavailable)));
-    }
 }

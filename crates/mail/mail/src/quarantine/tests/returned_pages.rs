@@ -15,9 +15,8 @@ fn fill(trio: &mut Trio, who: &str) {
 }
 
 /// Ann's 40 MB have been deleted.
-fn emptied(level: u64) -> Trio {
+fn emptied() -> Trio {
     let mut trio = Trio::new();
-    trio.set_level(level);
     trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
     fill(&mut trio, ANN);
     trio.change(ANN, Change::DeleteAccount).unwrap();
@@ -48,13 +47,8 @@ fn returned(trio: &mut Trio) -> (Vec<PageId>, u32) {
 }
 
 #[test]
-fn none_is_returned_below_level_4() {
-    assert_eq!(returned(&mut emptied(3)).0, []);
-}
-
-#[test]
 fn losing_one_costs_nothing_and_new_mail_takes_them_all_before_the_file_grows() {
-    let mut trio = emptied(4);
+    let mut trio = emptied();
     let (pages, count) = returned(&mut trio);
     assert!((1100..1400).contains(&pages.len()), "{}", pages.len());
 

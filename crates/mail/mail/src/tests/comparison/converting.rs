@@ -6,6 +6,15 @@ use crate::folder::conversion;
 use crate::job::meter::Meter;
 
 impl World<'_> {
+    /// Leaves every folder that has mail unconverted, with the conversion due.
+    pub(super) fn age(&mut self) {
+        for who in PEOPLE {
+            while self.lone.resume(who) == Progress::More {}
+        }
+        self.lone.age();
+        self.lone.must(ANN, Change::RaiseLevel { to: LEVEL });
+    }
+
     pub(super) fn convert(&mut self) -> Progress {
         let progress = self.lone.write(|pages| {
             let meter = &mut Meter::with_stride(pages, Stride::SHORTEST);
@@ -32,6 +41,13 @@ impl World<'_> {
             return self.repeat(self.sent.len() - 1);
         }
         let (person, folder) = (usize::from(who.as_str() == BOB), FOLDERS[self.below(2)]);
+        // So would mail for the source of a COPY, whose next MODSEQ is held though it is not used.
+        let folder = match &call.request.operation {
+            Operation::Change(Change::Copy {
+                to, remove: false, ..
+            }) => to.as_str(),
+            _ => folder,
+        };
         let (change, uploaded) = self.append(person, folder);
         self.make(person, change, &uploaded);
         let is_closed = self.lone.read(|pages| Mailbox::open(pages, who).map(drop));

@@ -43,9 +43,9 @@ fn the_pages_agree_with_the_model_while_tails_are_packed() {
     let mut reached = Reached::default();
     for seed in 0..4 {
         println!("seed {seed}");
-        let mut world = World::new(seed, 3 + seed % 2, &mut reached);
+        let mut world = World::new(seed, &mut reached);
         (0..150).for_each(|_| world.step_and_pack());
-        world.lone.must(ANN, Change::RaiseLevel { to: 4 });
+        world.age();
         while world.convert() == Progress::More {}
         (0..450).for_each(|_| world.step_and_pack());
         world.finish();

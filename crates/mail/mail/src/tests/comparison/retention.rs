@@ -124,7 +124,7 @@ fn the_pages_agree_with_the_model_under_legal_holds_and_expiry() {
     let (mut reached, mut expired, mut kept) = (Reached::default(), 0, 0);
     for seed in 0..8 {
         println!("seed {seed}");
-        let (mut world, mut agreed_unix_seconds) = (World::new(seed, LEVEL, &mut reached), 0);
+        let (mut world, mut agreed_unix_seconds) = (World::new(seed, &mut reached), 0);
         for (person, who) in PEOPLE.into_iter().enumerate() {
             let (name, uses) = (FOLDERS[1].into(), Uses::TRASH);
             world.lone.must(who, Change::SetUses { name, uses });
