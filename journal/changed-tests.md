@@ -422,3 +422,8 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The tests of tails compare with a run that packs nothing, or with no other run | The other run was at level 3. The limits for packed mail are the same |
 | `test_fixtures.Interrupted` waits for `/readyz` before it reads, and goes on with its migration only after `archive claim` | Clients get "try again" until the old data has been raised. At level 5 a migration must write to the archive, as it must in 0.4.0 |
 | Beside a long COPY, the comparison with the model delivers into the COPY's target | With the new course of its random numbers it delivered into the source, which skips one MODSEQ. That is allowed and unchanged, but the model does not know of it. **Narrower** for that one case |
+| Tests of redirects and responses wait for an empty outbox before they count what the relay took, in any order. `test_scripts_know_the_aliases` gives every node a relay | [Nothing is sent before the delivery's commit](one-transaction-a-delivery.md), and the active's node sends it. The counts are the same. **Nobody else has checked this** |
+| Tests in which the relay refuses a redirect also expect a notice, and a copy that the script marked as deleted. The site's redirect of rejected mail, and long mail that is only redirected, wait in the outbox and no longer get `451`. The event's test leaves out a looping redirect, in place of a refused one. A response that the relay put off is tried again | The same change: a delivery no longer hears the relay. **Nobody else has checked this** |
+| `test_filing_and_redirects_under_kills` allows a marked repeat for each of its four kills, and no longer one for each try of the delivery | The sender that can die is now the active's node. At most one may be unmarked, as before. **Less strict** for a message that was delivered at the first try. **Nobody else has checked this** |
+| The two tests of mail that bounced after its redirect now demand `250` at once. In the first, the rival message gets `552` | They were expected failures. The message has taken its room before it leaves. **Nobody else has checked this** |
+| `test_sieve_upgrade` gave way to `test_delivery_upgrade`. Tests that needed an unknown extension use `editheader` | `enotify` is the only extension that now waits for a level. **Nobody else has checked this** |

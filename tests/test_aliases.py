@@ -16,6 +16,7 @@ from harness.sieve import ManageSieve, Relay
 from harness.system import claim_ports, connect, in_parallel, wait_until
 from harness.upsets import Upsets
 from test_lookups import netstring
+from test_outbox_exits import give_relay
 from test_put_back import SetAsideCase
 
 ANN, BOB, CY = map(address, range(3))
@@ -135,7 +136,7 @@ class Aliases(NamesCase):
         self.start(databases=3, users=3).wait_healthy()
         relay, node = Relay(), self.cluster.nodes[0]
         self.addCleanup(relay.shutdown)
-        self.reconfigure("[delivery]\n", f'[delivery]\nrelay = "{relay.address}"\n')
+        give_relay(self.cluster, relay)
         for alias, account in [(SALES, ANN), (INFO, ANN), ("b1@other.test", BOB), ("b2@other.test", BOB), (NEW, CY)]:
             self.succeed("alias add", alias, account)
         ManageSieve(node, ANN).install(

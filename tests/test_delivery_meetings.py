@@ -9,9 +9,10 @@ from harness.cluster import PASSWORD, address
 from harness.lmtp import LmtpError
 from harness.sieve import ManageSieve
 from harness.system import wait_until
-from test_sieve import USER, filed, numbered, send
+from test_sieve import NOTICE, USER, filed, numbered, send
 
 ALIAS = "desk@example.test"
+BOTH = (USER, address(1))
 REQUIRE = 'require ["copy", "duplicate", "envelope", "fileinto", "imap4flags", "vacation"];'
 NO_DUPLICATES = "if duplicate { discard; stop; }"
 FOR_ALIAS = f'if envelope "to" "{ALIAS}"'
@@ -56,15 +57,18 @@ class Deliveries(test_sieve.SieveCase):
         for size in (500, 900):
             self.assertEqual(self.replies([USER], letter(1, size)), [250])
         for hop in range(2):
-            _, to, text = self.relay.taken[hop]
+            _, to, text = self.await_relayed(hop + 1, BOTH)[hop]
             self.assertEqual(self.replies([to], text), [250])
-        self.assertEqual((self.stored(), len(self.relay.taken)), ([("INBOX", "1", "")], 2))
+        self.assertEqual((self.stored(), len(self.await_relayed(2, BOTH))), ([("INBOX", "1", "")], 2))
 
     def test_mail_for_both_members_of_a_ring_is_kept(self):
         self.begin(f'redirect "{address(1)}";', site=NO_DUPLICATES)
         self.install(f'redirect "{USER}";', address(1))
         self.assertEqual(self.replies([USER, address(1)], letter(1)), [250, 250])
-        while self.relay.taken:
+        while any(map(self.outbox, BOTH)) or self.relay.taken:
+            wait_until(lambda: self.relay.taken or not any(map(self.outbox, BOTH)), "a redirect")
+            if not self.relay.taken:
+                break
             _, to, text = self.relay.taken.pop(0)
             self.assertEqual(self.replies([to], text), [250])
         self.assertEqual(self.stored(), [("INBOX", "1", "")])
@@ -96,8 +100,10 @@ class Deliveries(test_sieve.SieveCase):
     def test_a_relay_that_is_down_bounces_no_long_mail_that_is_only_redirected(self):
         self.begin('redirect "far@away.test";')
         self.order("user quota", USER, "100KB")
-        for self.relay.mood, code in (("450", 451), ("250", 250)):
-            self.assertEqual(self.replies([USER], letter(1, 3_000_000)), [code])
+        self.relay.mood = "450"
+        self.assertEqual(self.replies([USER], letter(1, 3_000_000)), [250])
+        self.relay.mood = "250"
+        self.await_relayed(1)
 
     def test_a_folder_that_one_address_lacks_costs_the_other_none(self):
         self.begin(f'fileinto "Work"; {FOR_ALIAS} {{ fileinto "Missing"; }}')
@@ -123,7 +129,7 @@ class Deliveries(test_sieve.SieveCase):
         self.begin('redirect :copy "far@away.test"; vacation "Away.";')
         self.order("user quota", USER, "100KB")
         for size in (200_000, 3_000_000):
-            self.assertEqual((self.replies([USER], letter(1, size)), self.relay.taken), ([552], []))
+            self.assertEqual((self.replies([USER], letter(1, size)), self.await_relayed(0)), ([552], []))
         self.assertEqual(self.replies([USER], letter(2)), [250])
         wait_until(lambda: len(self.relay.taken) == 2, "the redirect and the response")
 
@@ -140,7 +146,10 @@ class Deliveries(test_sieve.SieveCase):
         for number, script in enumerate(scripts):
             self.install(script)
             self.assertEqual(self.replies([USER], letter(number)), [250])
-        self.assertEqual(self.stored(), [("INBOX", it, "site") for it in "01234"])
+        self.await_relayed(0)
+        # The first two have the copy that their script marked as deleted, too.
+        marked, notices = [("INBOX", it, "\\deleted site") for it in "01"], [("INBOX", NOTICE, "")] * 4
+        self.assertCountEqual(self.stored(), [("INBOX", it, "site") for it in "01234"] + marked + notices)
 
     def test_a_folder_exists_under_each_spelling_that_fileinto_takes(self):
         self.begin('require "mailbox"; if mailboxexists "Inbox/Work" { fileinto "Inbox/Work"; }')
@@ -165,15 +174,15 @@ class Deliveries(test_sieve.SieveCase):
     def test_the_sites_redirect_bounces_no_mail_that_the_account_only_sends_on(self):
         self.begin('redirect "far@away.test";', site='redirect :copy "journal@away.test";')
         self.order("user quota", USER, "100KB")
-        self.assertEqual((self.replies([USER], letter(1, 200_000)), len(self.relay.taken)), ([250], 2))
+        self.assertEqual((self.replies([USER], letter(1, 200_000)), len(self.await_relayed(2))), ([250], 2))
 
     def test_the_site_redirects_no_mail_that_bounces_after_the_accounts_script(self):
         self.begin("keep;", site='redirect :copy "journal@away.test";')
         self.order("user quota", USER, "100KB")
         for number, script in enumerate(["keep;", 'fileinto "INBOX";']):
             self.install(script)
-            self.assertEqual((self.replies([USER], letter(number, 200_000)), self.relay.taken), ([552], []))
-        self.assertEqual((self.replies([USER], letter(2)), len(self.relay.taken)), ([250], 1))
+            self.assertEqual((self.replies([USER], letter(number, 200_000)), self.await_relayed(0)), ([552], []))
+        self.assertEqual((self.replies([USER], letter(2)), len(self.await_relayed(1))), ([250], 1))
 
     def test_two_spellings_of_an_address_share_one_copy(self):
         self.begin("keep;", site="keep;")
@@ -207,8 +216,7 @@ class Deliveries(test_sieve.SieveCase):
                 time.sleep(1)
                 self.relay.may_greet.set()
             self.assertEqual([it.result() for it in sendings], [[250], [250]])
-            wait_until(lambda: self.relay.taken, "the sending")
-            self.assertEqual(len(self.relay.taken), 1, script)
+            self.await_relayed(1)
             self.relay.taken.clear()
 
     def test_a_deleted_accounts_script_does_nothing_with_its_successors_mail(self):

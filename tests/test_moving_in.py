@@ -13,10 +13,11 @@ from harness.pop3 import Pop3, dovecot_with_pop3, fetchmail
 from harness.sieve import ManageSieve
 from test_migration import MAILDIR, USER, MigrationCase
 
+EDITHEADER = "plugin {\n  sieve_extensions = +editheader\n}\n"
 SCRIPTS = {
-    "main": 'require "include"; include "rules \u00e9";',
+    "main": 'require ["include", "enotify"]; notify "mailto:pager@away.test"; include "rules \u00e9";',
     "rules \u00e9": 'require ["regex", "fileinto"]; if header :regex "subject" "^bill [0-9]" {fileinto "INBOX.Bills";}',
-    "texts": 'require "enotify";',
+    "texts": 'require "editheader";',
     "away": 'require "vacation"; vacation "Away";',
 }
 
@@ -40,7 +41,7 @@ class Site(MigrationCase):
         return sorted(ManageSieve(self.node, user).ok("LISTSCRIPTS").splitlines()[:-1])
 
     def test_no_app_downloads_anything_again_and_the_filters_go_on(self):
-        old = self.begin(separator=".", namespace="prefix = INBOX.", more="pop3_uidl_format = %f\n")
+        old = self.begin(separator=".", namespace="prefix = INBOX.", more="pop3_uidl_format = %f\n" + EDITHEADER)
         old.ok("CREATE INBOX.Bills")
         for folder, subject in (("INBOX", "gone"), ("INBOX", "twin"), ("INBOX", "twin"), ("INBOX.Bills", "paid")):
             old.ok(f"APPEND {folder}", mail.message(subject))
@@ -54,7 +55,7 @@ class Site(MigrationCase):
 
         dry = self.report(*arguments, "--dry-run")
         self.assertEqual((dry["state"], dry["messages"]), ("incomplete", 4), dry)
-        self.assertRegex("|".join(dry["left_out"]), r'^[^|]*"away": line 1[^|]*no relay[^|]*\|[^|]*enotify[^|]*$')
+        self.assertRegex("|".join(dry["left_out"]), r'^[^|]*"away": line 1[^|]*no relay[^|]*\|[^|]*editheader[^|]*$')
         self.assertEqual((self.scripts(), self.here().bodies()), ([], {}))
         self.assertEqual(self.report(*arguments)["left_out"], dry["left_out"])
         files = [address(1), "--from", f"maildir:{self.home}/Maildir", "--scripts-from", f"home:{self.home}"]

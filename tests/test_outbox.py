@@ -1,4 +1,4 @@
-"""Redirects that the relay does not take at once wait in the account's outbox."""
+"""Redirects wait in the account's outbox until the relay takes them."""
 
 import contextlib
 import re
@@ -106,6 +106,7 @@ class Outbox(test_sieve.SieveCase):
     def test_a_repeat_is_marked_though_its_note_has_expired(self):
         self.begin('redirect "far@away.test";', "mute")
         self.assertEqual(self.codes(numbered(1)), [250])
+        wait_until(lambda: self.relay.taken, "the first try")
         for node in self.nodes:
             node.kill()
         self.relay.mood = "250"
@@ -141,9 +142,10 @@ class Outbox(test_sieve.SieveCase):
     def test_a_wrong_clock_repeats_no_response_and_no_redirect(self):
         self.begin('vacation :days 1 :addresses "bob@example.test" "Away"; redirect "far@away.test";', "250")
         self.assertEqual(self.codes(numbered(1)), [250])
+        self.await_relayed(2)
         self.clocks[self.node.id].jump_wall(9 * DAY)
         self.assertEqual(self.codes(numbered(1)), [250])
-        self.assertEqual([it[1] for it in self.relay.taken], ["far@away.test", "sender@client.test"])
+        self.assertCountEqual([it[1] for it in self.await_relayed(2)], ["far@away.test", "sender@client.test"])
 
     def test_while_no_two_clocks_agree_a_redirect_waits(self):
         self.begin('redirect "far@away.test";', "250")

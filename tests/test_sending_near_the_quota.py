@@ -1,12 +1,12 @@
 """A script sends nothing for mail that then bounces for want of room."""
 
-import unittest
 from collections.abc import Callable
 
 import test_sieve
 from harness import mail
 from harness.sieve import ManageSieve
-from test_sieve import USER, numbered
+from harness.system import wait_until
+from test_sieve import NOTICE, USER, filed, numbered
 
 REDIRECT = 'require "copy"; if header :is "X-Number" "1" { redirect :copy "far@away.test"; }'
 
@@ -48,25 +48,21 @@ class NearTheQuota(test_sieve.SieveCase):
         [code] = self.codes(numbered(1, 40_000))
         for node in self.nodes:
             node.fault("slow", delay_ms=0)
-        self.assertIn((code, self.relay.taken), [(451, []), (552, [])])
+        self.assertIn((code, self.outbox(), self.relay.taken), [(451, [], []), (552, [], [])])
 
-    # Known issue: nothing keeps the room between the check and the saving.
-    @unittest.expectedFailure
     def test_mail_that_was_redirected_does_not_bounce_if_other_mail_takes_its_room(self) -> None:
         self.begin(REDIRECT)
         self.set_quota(100_000)
         rival = []
         self.relay.taken = Watched(lambda: rival.extend(self.codes(numbered(2, 60_000))))
-        codes = self.codes(numbered(1, 60_000))
-        self.assertEqual((rival, len(self.relay.taken)), ([250], 1))
-        self.assertEqual(self.codes(numbered(1, 60_000)) if codes == [451] else codes, [250])
+        self.assertEqual(self.codes(numbered(1, 60_000)), [250])
+        # It was saved before it left, so the other finds the room taken.
+        self.assertEqual((wait_until(lambda: rival, "the other mail"), len(self.relay.taken)), ([552], 1))
 
-    # Known issue: only the relay's refusal shows that the message needs room.
-    @unittest.expectedFailure
     def test_mail_that_was_redirected_does_not_bounce_if_a_second_redirect_is_refused(self) -> None:
         self.begin('redirect "one@away.test"; redirect "two@away.test";')
         self.set_quota(100_000)
-        self.relay.taken = Watched(lambda: setattr(self.relay, "mood", "550"))
-        codes = self.codes(numbered(1, 200_000))
-        self.assertEqual(len(self.relay.taken), 1)
-        self.assertEqual(self.codes(numbered(1, 200_000)) if codes == [451] else codes, [250])
+        self.relay.refused = "two@away.test"
+        self.assertEqual(self.codes(numbered(1, 200_000)), [250])
+        self.await_relayed(1)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", "1", ""), ("INBOX", NOTICE, "")])

@@ -6,6 +6,7 @@ import os
 import random
 import re
 import subprocess
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -23,6 +24,7 @@ from harness.system import wait_until
 
 USER = address(0)
 REPEAT = b"X-Sieve-Possible-Repeat: yes\r\n"
+NOTICE = "notice"
 PIGEONHOLE = """
 postmaster_address = postmaster@example.test
 protocol lda {{
@@ -56,7 +58,9 @@ def filed(imap):
         name = name.decode() if isinstance(name, bytes) else name
         if imap.run(f'EXAMINE "{name}"').status == "OK":
             for items in imap.ok("UID FETCH 1:* (FLAGS BODY.PEEK[HEADER])").fetched():
-                number = re.search(rb"X-Number: (\S+)", items["BODY[HEADER]"])[1].decode()
+                header = items["BODY[HEADER]"]
+                is_notice = b"could not be redirected" in header
+                number = NOTICE if is_notice else re.search(rb"X-Number: (\S+)", header)[1].decode()
                 flags = sorted(set(map(str.lower, items["FLAGS"])) - {"\\recent"})
                 found.append((name, number, " ".join(flags)))
     return sorted(found)
@@ -86,6 +90,21 @@ class SieveCase(ClusterCase):
 
     def codes(self, message, sender="sender@client.test", recipients=(USER,)):
         return [code for code, _ in send(self.node, recipients, message, sender)]
+
+    def await_relayed(self, count, users=(USER,)):
+        """What the relay has taken once these accounts' outboxes are empty. It must be `count` messages."""
+        wait_until(lambda: len(self.relay.taken) >= count, lambda: f"{count} messages at the relay")
+        for user in users:
+            wait_until(lambda it=user: not self.outbox(it), f"the outbox of {user} to empty")
+        self.assertEqual(len(self.relay.taken), count)
+        return self.relay.taken
+
+    def outbox(self, user=USER):
+        """The addresses for which something waits."""
+        with tempfile.TemporaryDirectory(dir=self.folder) as folder:
+            exported = self.cluster.command("user export", user, Path(folder, "maildir"))
+            self.assertTrue(Path(folder, "maildir", "cur").is_dir(), exported)
+        return re.findall(r'the redirect to "(.*?)"', exported.stdout)
 
 
 class Filing(SieveCase):
@@ -147,7 +166,7 @@ class Filing(SieveCase):
         script = 'require ["fileinto", "mailbox", "copy"]; fileinto :create "A"; fileinto :create "B"; keep;'
         for index, user in enumerate(users):
             ManageSieve(self.node, user).install(script + 'redirect :copy "far@away.test";' * (index % 2))
-        tries, stopping = Counter(), threading.Event()
+        tries, stopping, kills = Counter(), threading.Event(), 4
 
         def deliver(index):
             """As a mail server does: again, until it hears 250."""
@@ -171,7 +190,7 @@ class Filing(SieveCase):
         with ThreadPoolExecutor(len(users)) as pool:
             senders = [pool.submit(deliver, index) for index in range(len(users))]
             try:
-                for _ in range(4):
+                for _ in range(kills):
                     before = len(tries)
                     wait_until(lambda: len(tries) > before + 60, "deliveries")
                     victim = max(self.nodes, key=lambda it: len(self.cluster.active_on(it)))
@@ -181,6 +200,8 @@ class Filing(SieveCase):
                     self.cluster.wait_healthy()
             finally:
                 stopping.set()
+        for user in users[1::2]:
+            wait_until(lambda it=user: not self.outbox(it), f"the outbox of {user} to empty", pause=1)
         relayed = [(re.search(rb"X-Number: (\S+)", it)[1].decode(), it.startswith(REPEAT)) for *_, it in self.relay.taken]
         unmarked, all_relayed = Counter(it for it, is_marked in relayed if not is_marked), Counter(it for it, _ in relayed)
         for index, (user, sender) in enumerate(zip(users, senders)):
@@ -188,7 +209,8 @@ class Filing(SieveCase):
             for number in sender.result():
                 [count] = {copies[folder, number] for folder in ("A", "B", "INBOX")}
                 self.assertTrue(1 <= count <= tries[number], f"{number}: {count} copies")
-                self.assertTrue(index % 2 <= all_relayed[number] <= tries[number] * (index % 2), number)
+                # Only the death of the node that is sending it repeats a redirect.
+                self.assertIn(all_relayed[number], range(1, 2 + kills) if index % 2 else [0], number)
                 self.assertLessEqual(unmarked[number], 1, number)
         self.assert_copies_identical()
 
@@ -206,13 +228,14 @@ class Sending(SieveCase):
         # Its note is saved just after the relay has it.
         time.sleep(1)
         self.assertEqual(self.codes(message) + self.codes(message), [250, 250])
-        [(sender, recipient, text)] = relay.taken
+        [(sender, recipient, text)] = self.await_relayed(1)
         self.assertEqual((sender, recipient), ("sender@client.test", "far@away.test"))
         self.assertTrue(text.startswith(b"Delivered-To") and mail.without_trace(text) == message)
 
         relay.taken.clear()
         relay.mood = "mute"
         self.assertEqual(self.codes(numbered(2)), [250])
+        wait_until(lambda: relay.taken, "the first try")
         relay.mood = "250"
         wait_until(lambda: len(relay.taken) > 1, "the repeat")
         self.assertEqual([text.startswith(REPEAT) for *_, text in relay.taken], [False, True])
@@ -222,26 +245,28 @@ class Sending(SieveCase):
         self.assertEqual(self.codes(relay.taken[0][2]), [250])
         relay.mood = "550"
         self.assertEqual(self.codes(numbered(3)), [250])
-        self.assertEqual(filed(imap), [("INBOX", "2", ""), ("INBOX", "3", "")])
+        self.await_relayed(2)
+        self.assertEqual(filed(imap), [("INBOX", it, "") for it in ("2", "3", NOTICE)])
 
         relay.mood, relay.taken = "250", []
         ManageSieve(self.node, USER).install('require "vacation"; vacation :addresses "bob@example.test" "Bin weg, Grüße";')
         self.assertEqual(self.codes(numbered(4)), [250])
+        self.await_relayed(1)
         database = self.cluster.database_of(USER)
         self.cluster.node(self.cluster.databases()[database]["active"]).kill()
         self.node = self.cluster.living()
         self.assertEqual(self.codes(numbered(5)) + self.codes(numbered(6), "cy@client.test"), [250, 250])
-        self.assertEqual([it[:2] for it in relay.taken], [("", "sender@client.test"), ("", "cy@client.test")])
+        self.assertEqual([it[:2] for it in self.await_relayed(2)], [("", "sender@client.test"), ("", "cy@client.test")])
         response = email.message_from_bytes(relay.taken[0][2])
         self.assertEqual((response["Subject"], response.get_payload(decode=True).decode()), ("Auto: 4", "Bin weg, Grüße"))
-        self.assertEqual(len(filed(self.node.imap(USER))), 5)
+        self.assertEqual(len(filed(self.node.imap(USER))), 6)
 
     def test_mail_does_not_wait_for_a_vacation_response(self):
         self.start_with(1, has_relay=True)
         ManageSieve(self.node, USER).install('require "vacation"; vacation :addresses "bob@example.test" "Away";')
         for number, self.relay.mood in enumerate(("450", "down", "250")):
             self.assertEqual(self.codes(numbered(number)), [250])
-        self.assertEqual((len(filed(self.node.imap(USER))), len(self.relay.taken)), (3, 1))
+        self.assertEqual((len(filed(self.node.imap(USER))), len(self.await_relayed(1))), (3, 1))
 
     def test_mail_does_not_wait_for_a_silent_relay_and_is_answered_once_when_that_speaks(self):
         self.start_with(1, has_relay=True)
@@ -260,7 +285,7 @@ class Sending(SieveCase):
         ManageSieve(self.node, USER).install(script)
         details = [USER.replace("@", f"+{number}@") for number in range(20)]
         self.assertEqual(self.codes(numbered(1), recipients=details), [250] * 20)
-        self.assertEqual([it[1] for it in self.relay.taken], ["far@away.test", "sender@client.test"])
+        self.assertCountEqual([it[1] for it in self.await_relayed(2)], ["far@away.test", "sender@client.test"])
 
     def test_an_account_that_is_named_like_a_detail_makes_no_loop(self):
         self.start_with(1, has_relay=True)
@@ -270,7 +295,7 @@ class Sending(SieveCase):
         for number, details in enumerate((["+team"], ["+team+x"], ["+x"], ["+teams"], ["+team", ""])):
             fields = "".join(f"Delivered-To: {USER.replace('@', it + '@')}\r\n" for it in details)
             self.assertEqual(self.codes(fields.encode() + numbered(number)), [250])
-        self.assertEqual(len(self.relay.taken), 2)
+        self.await_relayed(2)
         self.assertEqual(filed(self.node.imap(USER)), [("INBOX", it, "") for it in "234"])
 
 

@@ -1,11 +1,9 @@
 """What becomes of a message when the site's script, the account's, the relay and the quota meet."""
 
-import unittest
-
 from harness.accounts import AccountSteps
 from harness.sieve import ManageSieve
 from harness.system import wait_until
-from test_sieve import USER, SieveCase, filed, numbered
+from test_sieve import NOTICE, USER, SieveCase, filed, numbered
 
 ALIAS = "desk@example.test"
 
@@ -23,12 +21,15 @@ class BesideTheSitesScript(AccountSteps, SieveCase):
         self.assertEqual(self.codes(numbered(1)), [250])
         self.assertEqual(filed(session), [("INBOX.Kept.All", "1", ""), ("INBOX.Tax.Old", "1", "")])
 
-    def test_rejected_mail_waits_at_the_mail_server_if_the_sites_copy_and_redirect_both_fail(self):
+    def test_rejected_mail_is_redirected_for_the_site_and_never_kept(self):
         site = 'require ["copy", "fileinto"]; fileinto :copy "Absent"; redirect :copy "log@far.test";'
         self.start_with(1, site=site, has_relay=True, databases=1)
         ManageSieve(self.node, USER).install('require "reject"; reject "not here";')
-        for self.relay.mood, code in (("down", 451), ("250", 550)):
-            self.assertEqual(self.codes(numbered(1)), [code])
+        for number, mood in enumerate(("250", "550")):
+            self.relay.mood = "down"
+            self.assertEqual((self.codes(numbered(number)), self.outbox()), ([550], ["log@far.test"]))
+            self.relay.mood = mood
+            self.await_relayed(1)
             self.assertEqual(filed(self.node.imap(USER)), [])
         self.assertEqual([it[1] for it in self.relay.taken], ["log@far.test"])
 
@@ -37,22 +38,24 @@ class BesideTheSitesScript(AccountSteps, SieveCase):
         ManageSieve(self.node, USER).install("discard;")
         self.relay.mood = "550"
         self.assertEqual(self.codes(numbered(1)), [250])
-        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", "1", "")])
+        self.await_relayed(0)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", "1", ""), ("INBOX", NOTICE, "")])
 
 
 class Events(AccountSteps, SieveCase):
-    def test_a_delivery_names_no_redirect_that_the_relay_refused(self):
+    def test_a_delivery_names_no_redirect_that_was_left_out(self):
         self.start_with(1, has_relay=True, databases=1)
-        for self.relay.mood, to in (("550", "refused@far.test"), ("250", "taken@far.test")):
+        in_a_loop = f"Delivered-To: {USER}\r\nReceived: x\r\n" * 2
+        for earlier, to in ((in_a_loop, "looping@far.test"), ("", "taken@far.test")):
             ManageSieve(self.node, USER).install(f'redirect "{to}";')
-            self.assertEqual(self.codes(numbered(to)), [250])
+            self.assertEqual(self.codes(earlier.encode() + numbered(to)), [250])
 
         def history():
             return self.order("user history", USER, "--event", "delivery")
 
         wait_until(lambda: "redirects=taken@" in history(), "the second event")
         self.assertIn("sieve=error", history())
-        self.assertNotIn("redirects=refused@", history())
+        self.assertNotIn("redirects=looping@", history())
 
 
 class TwoAddresses(AccountSteps, SieveCase):
@@ -63,7 +66,6 @@ class TwoAddresses(AccountSteps, SieveCase):
         script = f'require ["envelope", "fileinto"]; if envelope "to" "{ALIAS}" {{{for_alias}}} else {{{for_name}}}'
         ManageSieve(self.node, USER).install(script)
 
-    @unittest.expectedFailure
     def test_neither_bounces_if_there_is_room_for_one_copy(self):
         self.begin('fileinto "Desk";')
         self.order("user quota", USER, 15_000)
@@ -76,7 +78,6 @@ class TwoAddresses(AccountSteps, SieveCase):
         _, for_name = self.codes(numbered(1, 10_000), recipients=(ALIAS, USER))
         self.assertEqual(for_name == 250, ("INBOX", "1", "") in filed(self.node.imap(USER)))
 
-    @unittest.expectedFailure
     def test_a_redirect_that_is_given_up_adds_no_copy_to_the_one_that_both_fell_back_to(self):
         self.begin('fileinto "Absent"; redirect "bob@far.test";')
         self.relay.mood = "450"

@@ -11,3 +11,5 @@
 **Still open.** A right fix must weigh all the account's copies before it saves the first.
 
 **Tests.** `test_neither_bounces_if_there_is_room_for_one_copy` is expected to fail. `test_the_name_gets_no_250_for_a_copy_that_only_the_alias_wanted` fails with the attempt.
+
+**Closed in 0.5.0** by [one transaction for all the addresses](../one-transaction-a-delivery.md). The tests now pass.

@@ -61,6 +61,8 @@ class Relay(socketserver.ThreadingTCPServer):
         self.address = "%s:%d" % self.server_address
         self.mood, self.taken = "250", []
         self.seconds_to_take = 0
+        # An address that gets 550 in any mood.
+        self.refused = None
         self.may_greet = threading.Event()
         self.may_greet.set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -89,5 +91,7 @@ class RelaySession(socketserver.StreamRequestHandler):
                     return
                 time.sleep(self.server.seconds_to_take)
             envelope += re.findall(r"<(.*)>", line.decode())
+            if envelope[1:] == [self.server.refused]:
+                mood = "550"
             is_judged = line.startswith(b"RCPT") and mood.isdigit()
             self.wfile.write(f"{mood if is_judged else 250} so\r\n".encode())

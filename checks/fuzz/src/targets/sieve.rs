@@ -42,6 +42,11 @@ pub fn run(input: &[u8]) {
         Ok(outcome) => {
             let is_odd = |it: char| it.is_ascii_control() || " <>".contains(it);
             assert!(!outcome.redirects.iter().any(|it| it.contains(is_odd)));
+            for it in &outcome.notifications {
+                assert!(!it.to.contains(is_odd));
+                let header = it.message.split("\r\n\r\n").next().unwrap_or_default();
+                assert!(!header.to_ascii_lowercase().contains("\nbcc:"));
+            }
             let is_saved = outcome.keep.is_some() || !outcome.filings.is_empty();
             assert!(outcome.rejection.is_none() || !is_saved);
         }
@@ -52,6 +57,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let message = "From: B <b@b.test>\r\nTo: ann@a.test\r\nSubject: [l] =?utf-8?q?=C3=A9?=\r\nMessage-ID: <1@b>\r\n\
         Content-Type: multipart/mixed; boundary=b\r\n\r\np\r\n--b\r\nContent-Type: text/html\r\n\r\n<b>x</b>\r\n--b--\r\n";
     let scripts = [
+        r#"require ["enotify", "variables"]; if header :matches "subject" "*" { set :encodeurl "s" "${1}"; }
+           if allof (valid_notify_method "mailto:a@c.test", notify_method_capability "mailto:?to=a@c.test" "online" "maybe")
+           { notify :from "É <a@a.test>" :importance "1" "mailto:a@c.test,b%40c.test?cc=c@c.test&subject=${s}&body=%0A"; }"#,
         r#"require ["regex", "variables", "body"]; if header :regex "subject" ["^\\[([[:alpha:]]+|x{2,3})] [^a-c]?\\b(.*)$"]
            { set :quoteregex "a" "${1}"; if body :regex "${a}|\\<p\\s" { discard; } }"#,
         r#"require ["date", "index", "relational", "spamtestplus", "duplicate"]; if anyof (date :index 1 :last :originalzone "date" "julian" "1",

@@ -140,17 +140,7 @@ impl<'w> User<'w> {
             9 => Change::SetQuota {
                 bytes: Some((1 << 30) + u64::from(draw(100))),
             },
-            10 => Change::File {
-                filings: Vec::new(),
-                redirects: vec![Redirect {
-                    id: SendingId(self.id()),
-                    cause: self.id(),
-                    sender: String::new(),
-                    to: "far@example.net".into(),
-                    since_unix_seconds: Some(draw(1000).into()),
-                }],
-                message: self.message(),
-            },
+            10 | 12 => Change::Deliver(self.delivery().into()),
             11 => Change::Append {
                 folder: inbox,
                 message: self.upload_slowly().await,
@@ -161,6 +151,44 @@ impl<'w> User<'w> {
             },
         };
         self.change(change).await;
+    }
+
+    /// For two addresses, whose folders may be missing.
+    fn delivery(&self) -> Delivery {
+        let draw = |below| self.world.draw(below);
+        let envelope = || Redirect {
+            id: SendingId(self.id()),
+            cause: self.id(),
+            sender: String::new(),
+            to: "far@example.net".into(),
+            since_unix_seconds: Some(draw(1000).into()),
+        };
+        let filing = |folder| Filing {
+            folder,
+            flags: Flags::default(),
+            creates: None,
+        };
+        let note = || SeenNote {
+            id: SendingId([draw(4) as u8; 16]),
+            unix_seconds: draw(1000).into(),
+            kept_seconds: 300,
+        };
+        let letter = || Letter {
+            once: note(),
+            envelope: envelope(),
+            text: self.text(1500),
+        };
+        let wish = || Wish {
+            filings: Vec::from_iter((draw(2) == 0).then(|| filing(format!("f{}", draw(3))))),
+            fallback: Some(filing(INBOX.into())),
+            redirects: Vec::from_iter((draw(2) == 0).then(envelope)),
+            letters: Vec::from_iter((draw(2) == 0).then(letter)),
+        };
+        Delivery {
+            wishes: vec![wish(), wish()],
+            message: Some(self.message()),
+            seen: vec![note()],
+        }
     }
 
     async fn upload_slowly(&self) -> NewMessage {

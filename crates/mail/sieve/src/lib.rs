@@ -7,6 +7,7 @@ mod encoded;
 mod html;
 mod matching;
 mod message;
+mod notify;
 mod program;
 mod regex;
 mod run;
@@ -17,6 +18,7 @@ mod variables;
 
 pub use compile::{LATER_EXTENSIONS, extensions};
 pub use message::{Folder, Message, PersonalNames, header_bytes};
+pub use notify::Notification;
 pub use program::{Included, Needs, Script, ScriptName};
 pub use run::{Filing, MAX_REDIRECTS, Outcome, Tracked};
 pub use spam::SpamScale;

@@ -84,6 +84,9 @@ pub(crate) enum Command {
     },
     Reject(String),
     Vacation(Box<Vacation>),
+    Notify(Box<Notify>),
+    /// A `notify` on a server that has no relay.
+    LeaveOutNotification,
     /// The modifiers are in the order in which they apply.
     Set {
         name: String,
@@ -115,6 +118,7 @@ pub(crate) enum Modifier {
     UpperFirst,
     QuoteWildcard,
     QuoteRegex,
+    EncodeUrl,
     Length,
 }
 
@@ -130,7 +134,23 @@ pub(crate) struct Vacation {
 }
 
 #[derive(Debug)]
+pub(crate) struct Notify {
+    pub from: Option<String>,
+    pub importance: Option<String>,
+    pub message: Option<String>,
+    pub method: String,
+}
+
+#[derive(Debug)]
 pub(crate) enum Test {
+    ValidNotifyMethods(Vec<String>),
+    /// Whether the recipient of a notification is online, which for mail is always "maybe".
+    NotifyCapability {
+        method: String,
+        capability: String,
+        matcher: Matcher,
+        keys: Vec<String>,
+    },
     Constant(bool),
     Fail(String),
     Date(Box<DateTest>),

@@ -120,20 +120,19 @@ impl Vacation {
         if self.is_mime && has_header(&self.reason) {
             return text + &self.reason;
         }
-        text += "Content-Type: text/plain; charset=utf-8\r\n";
-        if self
-            .reason
-            .lines()
-            .all(|it| it.len() < 998 && is_printable(it))
-        {
-            return text + "\r\n" + &self.reason;
-        }
-        text += "Content-Transfer-Encoding: base64\r\n\r\n";
-        text.extend(
-            (self.reason.as_bytes().chunks(LINE_BYTES)).map(|it| BASE64.encode(it) + "\r\n"),
-        );
-        text
+        text + &plain_body(&self.reason)
     }
+}
+
+/// The last fields of a header, and the body.
+pub(crate) fn plain_body(body: &str) -> String {
+    let mut text = String::from("Content-Type: text/plain; charset=utf-8\r\n");
+    if body.lines().all(|it| it.len() < 998 && is_printable(it)) {
+        return text + "\r\n" + body;
+    }
+    text += "Content-Transfer-Encoding: base64\r\n\r\n";
+    text.extend((body.as_bytes().chunks(LINE_BYTES)).map(|it| BASE64.encode(it) + "\r\n"));
+    text
 }
 
 fn is_printable(text: &str) -> bool {
@@ -148,7 +147,7 @@ fn has_header(entity: &str) -> bool {
 }
 
 /// Only the address itself may be beyond ASCII.
-fn header_address(text: &str) -> String {
+pub(crate) fn header_address(text: &str) -> String {
     let Some(address) = mailbox(text).filter(|_| !text.is_ascii()) else {
         return text.into();
     };
@@ -169,7 +168,7 @@ fn header_name(name: &str) -> String {
     }
 }
 
-fn header_text(text: &str) -> String {
+pub(crate) fn header_text(text: &str) -> String {
     let text = text[..text.floor_char_boundary(MAX_SUBJECT_BYTES)].replace(char::is_control, " ");
     if text.is_ascii() {
         return text;
@@ -194,6 +193,11 @@ fn is_program(address: &str) -> bool {
         || local.ends_with("-request")
 }
 
+pub(crate) fn is_automatic(field: &Field) -> bool {
+    field.is("auto-submitted")
+        && !candor_mime::keywords(&field.value())[0].eq_ignore_ascii_case(b"no")
+}
+
 fn forbids_response(field: &Field) -> bool {
     let name = field.name.to_ascii_lowercase();
     let has = |words: &[&str]| {
@@ -204,7 +208,7 @@ fn forbids_response(field: &Field) -> bool {
         })
     };
     match &name[..] {
-        b"auto-submitted" => !candor_mime::keywords(&field.value())[0].eq_ignore_ascii_case(b"no"),
+        b"auto-submitted" => is_automatic(field),
         b"precedence" => has(&["bulk", "list", "junk"]),
         b"x-auto-response-suppress" => has(&["all", "oof", "autoreply"]),
         name => name.starts_with(b"list-"),

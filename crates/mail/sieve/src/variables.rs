@@ -165,6 +165,7 @@ impl Modifier {
                 let quoted = |it| ["\\^$.[]|()*+?{}".contains(it).then_some('\\'), Some(it)];
                 value = value.chars().flat_map(quoted).flatten().collect()
             }
+            Self::EncodeUrl => value = crate::notify::encode_for_url(&value),
             Self::Length => value = value.chars().count().to_string(),
         }
         value

@@ -29,7 +29,7 @@ fn a_wrong_script_is_refused_with_its_line() {
     for (script, line, words) in [
         ("keep;\nfileinto \"a\";", 2, "require \"fileinto\""),
         ("keep;\n\nrequire \"body\";", 3, "before all"),
-        ("require \"enotify\";", 1, "not supported"),
+        ("require \"editheader\";", 1, "not supported"),
         ("/* a\nb */ if true {\nkeep;", 2, "never closed"),
         ("#\nif header :is :contains \"a\" \"b\" {}", 2, ":contains"),
         ("if true {} else {}\nelse {}", 2, "must follow"),

@@ -18,7 +18,7 @@ impl Unsent {
     pub fn omission(&self) -> Omission {
         let Redirect { to, sender, .. } = &self.queued.redirect;
         let place = match self.queued.is_filed {
-            true => "where the script filed it",
+            true => "where the script filed it, unless it is a response or a notification",
             false => "new in the Maildir's INBOX",
         };
         Omitted::Content.of(format!(

@@ -13,8 +13,12 @@ impl Host {
     /// Waits until two clocks agree that some are due, and gives their databases. While no redirect
     /// waits, this sleeps.
     pub async fn await_due_redirects(&self) -> Vec<DatabaseId> {
+        let mut was_woken = false;
         loop {
-            candor_cluster::sleep_aligned(LOOK_EVERY).await;
+            // The first redirect after a quiet time goes at once.
+            if !std::mem::take(&mut was_woken) {
+                candor_cluster::sleep_aligned(LOOK_EVERY).await;
+            }
             let waiting = Vec::from_iter(self.0.copies.iter().filter_map(|(&id, copy)| {
                 Some((
                     id,
@@ -23,6 +27,7 @@ impl Host {
             }));
             if waiting.is_empty() {
                 self.0.redirect_waits.notified().await;
+                was_woken = true;
             } else if let Some(now) = self.agreed_unix_seconds() {
                 let due = Vec::from_iter(waiting.iter().filter(|it| it.1 <= now).map(|it| it.0));
                 if !due.is_empty() {

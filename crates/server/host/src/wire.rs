@@ -169,6 +169,9 @@ impl Frame {
                 Operation::Change(
                     Change::Append { message, .. } | Change::File { message, .. },
                 ) => visit(0, &mut message.last_piece),
+                Operation::Change(Change::Deliver(delivery)) => {
+                    (delivery.message.iter_mut()).for_each(|it| visit(0, &mut it.last_piece));
+                }
                 _ => {}
             },
             Self::Respond(_, Response::Call(result) | Response::Unproven(result, _)) => {

@@ -250,6 +250,8 @@ pub enum Change {
         changes: Vec<FlagChange>,
         known: ModSeq,
     },
+    /// `Delivered`. From level 6 on.
+    Deliver(Box<Delivery>),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -327,6 +329,7 @@ impl Change {
             | Self::Append { .. }
             | Self::AppendEach { .. }
             | Self::File { .. }
+            | Self::Deliver(_)
             | Self::NoteStandIn { .. }
             | Self::NoteLogin { .. }
             | Self::NoteSeen { .. }

@@ -1,4 +1,4 @@
-//! An account's outbox: the redirects that the relay has not taken yet.
+//! An account's outbox: the redirects and letters that the relay has not taken yet.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +7,8 @@ use super::{Address, InternalDate, NewMessage, SendingId};
 /// Beyond either, a delivery gets "try again". No quota counts an outbox.
 pub const MAX_OUTBOX_REDIRECTS: usize = 256;
 pub const MAX_OUTBOX_BYTES: u64 = 256 << 20;
+/// These are counted apart from the redirects. Beyond it a message gets no letter.
+pub const MAX_OUTBOX_LETTERS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redirect {
@@ -16,7 +18,7 @@ pub struct Redirect {
     /// Empty for the null sender.
     pub sender: String,
     pub to: String,
-    /// When it was first put off. Absent until two clocks have agreed.
+    /// When it was queued. Absent until two clocks have agreed.
     pub since_unix_seconds: Option<u64>,
 }
 
@@ -48,5 +50,6 @@ pub enum OutboxStep {
     /// The relay has taken it.
     Remove,
     /// It is not tried again. The notice goes to INBOX, and so does the message if no folder got it.
+    /// A letter, or the redirect of a rejected message, is only removed.
     Return { notice: NewMessage },
 }

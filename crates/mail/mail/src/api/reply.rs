@@ -149,6 +149,7 @@ pub enum Answer {
     PastEvents(Vec<(super::PastEvent, super::EventNote)>),
     /// `None` if only the end of a long change can tell.
     Fits(Option<bool>),
+    Delivered(super::Delivered),
 }
 
 /// All that POP3 lists of a message.

@@ -46,7 +46,10 @@ impl Job {
             ),
             Operation::Change(it) => matches!(
                 it,
-                Change::Append { .. } | Change::File { .. } | Change::Upload { .. }
+                Change::Append { .. }
+                    | Change::File { .. }
+                    | Change::Deliver(_)
+                    | Change::Upload { .. }
             ),
         };
         !self.has_run && is_of_delivery && !request.incarnation.is_some_and(|it| it.is_of_login())

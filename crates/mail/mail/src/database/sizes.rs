@@ -17,6 +17,11 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             step: crate::OutboxStep::Return { notice: message },
             ..
         } => message.last_piece.len() + message.structure.len(),
+        Change::Deliver(delivery) => {
+            let message = delivery.message.iter();
+            let message_bytes = message.map(|it| it.last_piece.len() + it.structure.len());
+            (message_bytes.chain(delivery.wishes.iter().map(crate::Wish::bytes))).sum()
+        }
         Change::AppendEach { messages, .. } => (messages.iter())
             .map(|it| it.last_piece.len() + it.structure.len())
             .sum(),

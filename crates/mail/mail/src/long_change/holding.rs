@@ -25,6 +25,7 @@ impl Change {
                     | Self::AppendBatch { .. }
                     | Self::AppendEach { .. }
                     | Self::File { .. }
+                    | Self::Deliver(_)
                     | Self::NoteSending { .. }
                     | Self::NoteSeen { .. }
             )
@@ -35,6 +36,7 @@ impl Change {
             self,
             Self::Append { .. }
                 | Self::File { .. }
+                | Self::Deliver(_)
                 | Self::NoteSending { .. }
                 | Self::NoteSeen { .. }
         )

@@ -9,23 +9,22 @@ use crate::folder::folder_edit::FolderEdit;
 use crate::job::{Result, Stop};
 use crate::message::append::checked_bytes;
 use crate::message::{flags, stored};
+use crate::outbox::Outgoing;
 use crate::schema::{Charge, Entry};
-use crate::{Answer, Filing, MAX_FILINGS, NewMessage, Redirect, canonical_name};
+use crate::{Filing, MAX_FILINGS, NewMessage, Uid, canonical_name};
 
 impl Mailbox<'_> {
     /// The message's own flags are not used.
     pub fn file(
-        mut self,
+        &mut self,
         pages: &mut dyn WritePages,
         filings: &[Filing],
-        redirects: &[Redirect],
+        redirects: &[Outgoing],
         message: &NewMessage,
         timeline: Epoch,
-    ) -> Result<Answer> {
-        if !(1..=MAX_FILINGS).contains(&filings.len().max(redirects.len())) {
-            return Err(Stop::invalid(
-                "a message is filed into too few or too many folders",
-            ));
+    ) -> Result<Vec<Uid>> {
+        if filings.len() > MAX_FILINGS {
+            return Err(Stop::invalid("a message is filed into too many folders"));
         }
         let (bytes, tree) = (checked_bytes(message)?, self.ensure_tree(pages)?);
         let mut disk_bytes = limits::stored_bytes(message.last_piece.len() as u64);
@@ -75,7 +74,6 @@ impl Mailbox<'_> {
             edit.finish(pages, &mut self.header)?;
         }
         self.queue(pages, redirects, message, lasting.or(first), timeline)?;
-        self.save(pages)?;
-        Ok(Answer::Filed(uids))
+        self.save(pages).map(|()| uids)
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod adjacent;
 pub(crate) mod append;
 mod columns;
 pub(crate) mod copies;
+mod delivery;
 pub(crate) mod fetch;
 pub(crate) mod filing;
 pub(crate) mod flags;

@@ -1,6 +1,7 @@
-//! The redirects that wait for the relay. Each lies in its account's tree, and shares the message's
+//! The redirects and letters that wait for the relay. Each lies in its account's tree. A redirect shares its message's
 //! bytes with its folders. The database's `schedule` says when each is tried next.
 
+mod queueing;
 pub(crate) mod schedule;
 
 use candor_store::{Epoch, ReadPages, WritePages};
@@ -13,15 +14,14 @@ use crate::job::Result;
 use crate::message::stored;
 use crate::schema::{Entry, Queued, keys, records};
 use crate::{
-    Address, Change, DueRedirect, Flags, INBOX, MAX_OUTBOX_BYTES, MAX_OUTBOX_REDIRECTS, ModSeq,
-    NewMessage, OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Redirect, Refusal, SendingId,
+    Address, Change, DueRedirect, Flags, INBOX, MAX_OUTBOX_LETTERS, MAX_OUTBOX_REDIRECTS, ModSeq,
+    NewMessage, OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Refusal, SendingId,
 };
+pub(crate) use queueing::Outgoing;
 
 /// Between these, a redirect waits half as long again as it has waited so far.
 const MIN_PAUSE_SECONDS: u64 = 5;
 const MAX_PAUSE_SECONDS: u64 = 30 * 60;
-/// Its record and its entry in the schedule, with the usual addresses.
-const REDIRECT_BYTES: u64 = 512;
 
 impl Queued {
     pub fn due(&self, account: &Address) -> DueRedirect {
@@ -35,7 +35,12 @@ impl Queued {
 
 pub(crate) fn all(pages: &mut dyn ReadPages, tree: Tree) -> Result<Vec<Queued>> {
     let range = KeyRange::prefix(&[keys::OUTBOX]);
-    let keys = records::keys(pages, tree, range, MAX_OUTBOX_REDIRECTS)?;
+    let keys = records::keys(
+        pages,
+        tree,
+        range,
+        MAX_OUTBOX_REDIRECTS + MAX_OUTBOX_LETTERS,
+    )?;
     (keys.iter().map(|key| records::require(pages, tree, key))).collect()
 }
 
@@ -77,50 +82,6 @@ impl Mailbox<'_> {
         let piece = PIECE_BYTES as u64;
         let wanted = offset..offset.saturating_add(piece);
         stored::content(pages, self.tree()?, &queued.entry(), wanted, piece)
-    }
-
-    /// `filed` is the message's entry in a folder, if it has one. One with \Deleted will not last.
-    /// The caller saves the mailbox.
-    pub fn queue(
-        &mut self,
-        pages: &mut dyn WritePages,
-        redirects: &[Redirect],
-        message: &NewMessage,
-        filed: Option<Entry>,
-        timeline: Epoch,
-    ) -> Result<()> {
-        let is_filed = (filed.as_ref()).is_some_and(|it| !it.flags.has(Flags::DELETED));
-        let (tree, mut shared) = (self.tree()?, filed);
-        for redirect in redirects {
-            // The mail server has brought the message again.
-            if self.queued(pages, redirect.id)?.is_some() {
-                continue;
-            }
-            let others = all(pages, tree)?;
-            let bytes: u64 = others.iter().map(|it| it.bytes).sum();
-            if others.len() >= MAX_OUTBOX_REDIRECTS || bytes >= MAX_OUTBOX_BYTES {
-                return Err(Refusal::Unavailable.into());
-            }
-            disk_space::require(pages, REDIRECT_BYTES)?;
-            let entry = match shared.take() {
-                Some(entry) => stored::share(pages, tree, entry.stored).map(|()| entry)?,
-                None => self.store_unfiled(pages, message)?,
-            };
-            let queued = Queued {
-                redirect: redirect.clone(),
-                due_unix_seconds: (redirect.since_unix_seconds).map_or(0, |it| next_try(it, it)),
-                is_filed,
-                stored: entry.stored,
-                bytes: entry.bytes,
-                structure_bytes: entry.structure_bytes,
-                arrived_unix_seconds: entry.date.unix_seconds as u64,
-                timeline: self.arrival.timeline(timeline),
-            };
-            records::put(pages, tree, &keys::outbox(redirect.id), &queued)?;
-            schedule::add(pages, &queued.due(self.address))?;
-            shared = Some(entry);
-        }
-        Ok(())
     }
 
     pub fn unqueue(&self, pages: &mut dyn WritePages, id: SendingId) -> Result<()> {
@@ -233,6 +194,7 @@ pub(crate) fn edit(
             records::put(pages, mailbox.tree()?, &keys::outbox(id), &queued)
         }
         OutboxStep::Remove => mailbox.unqueue(pages, id),
+        OutboxStep::Return { .. } if queued.is_expendable => mailbox.unqueue(pages, id),
         OutboxStep::Return { notice } => mailbox.return_to_inbox(pages, queued, notice),
     }
 }

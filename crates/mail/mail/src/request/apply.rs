@@ -138,8 +138,13 @@ pub(super) fn apply(
             redirects,
             message,
         } => {
-            let filed = open(pages)?.file(pages, filings, redirects, message, now.timeline);
-            return filed.map(Some);
+            let redirects = Vec::from_iter(redirects.iter().map(outbox::Outgoing::put_off));
+            let uids = open(pages)?.file(pages, filings, &redirects, message, now.timeline)?;
+            return Ok(Some(Answer::Filed(uids)));
+        }
+        Change::Deliver(delivery) => {
+            let delivered = open(pages)?.deliver(pages, delivery, now)?;
+            return Ok(Some(Answer::Delivered(delivered)));
         }
         Change::EditOutbox { id, step } => {
             let mailbox = directory::find(pages, address)?.map(|_| open(pages));

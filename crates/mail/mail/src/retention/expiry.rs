@@ -108,6 +108,10 @@ impl Mailbox<'_> {
             | Change::CopyAll { to: folder, .. }
             | Change::CopyEach { to: folder, .. } => vec![folder],
             Change::File { filings, .. } => filings.iter().map(|it| &it.folder).collect(),
+            Change::Deliver(delivery) => (delivery.wishes.iter())
+                .flat_map(|it| it.filings.iter().chain(&it.fallback))
+                .map(|it| &it.folder)
+                .collect(),
             Change::Transfer { .. } => return Ok(true),
             other => return Ok(may_pass_use(other)),
         };

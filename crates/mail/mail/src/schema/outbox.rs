@@ -11,7 +11,7 @@ record! {
     struct Queued {
         1 => redirect: Redirect,
         2 => due_unix_seconds: u64,
-        /// Some folder has got the message.
+        /// Some folder has got the message, or none is to get it.
         3 => is_filed: bool,
         /// These four are as in a folder's entry.
         4 => stored: StoredId,
@@ -20,6 +20,13 @@ record! {
         7 => arrived_unix_seconds: u64,
         /// In which it was queued.
         8 => timeline: Epoch,
+        /// The rest is from level 6 on. If this is set, INBOX gets nothing when it is given up.
+        9 => is_expendable: bool,
+        /// Its message is a vacation response or a notification.
+        10 => is_letter: bool,
+        /// These two are the flags with which the message goes to INBOX.
+        11 => system_flags: u8,
+        12 => keywords: Vec<String>,
     }
 }
 
@@ -34,7 +41,10 @@ impl Queued {
             saved_unix_seconds: 0,
             id_salt: 0,
             modseq: ModSeq::default(),
-            flags: Flags::default(),
+            flags: Flags {
+                system: self.system_flags,
+                keywords: self.keywords.clone(),
+            },
             date: InternalDate {
                 unix_seconds: self.arrived_unix_seconds as i64,
                 zone_minutes: 0,

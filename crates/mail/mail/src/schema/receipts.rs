@@ -6,7 +6,7 @@ use candor_replica::NodeId;
 use super::tagged::{record, variants};
 use crate::job::{Result, Stop};
 use crate::{Answer, CallId, FolderId, ModSeq, Refusal, Revival, ScriptRefusal, Sending};
-use crate::{Uid, UidSet, UidValidity};
+use crate::{Choice, Delivered, Uid, UidSet, UidValidity};
 
 record! {
     /// What every sending of one change has in common.
@@ -59,6 +59,7 @@ pub(crate) enum Effect {
     Filed(Vec<Uid>),
     Expunged(UidSet),
     FolderCreated(FolderId, u64),
+    Delivered(Vec<Choice>, Vec<Uid>),
 }
 
 /// A refusal that holds for every sending of a change.
@@ -99,6 +100,7 @@ variants!(Effect {
     20 => Filed(1 => uids),
     21 => Expunged(1 => uids),
     25 => FolderCreated(1 => folder, 2 => salt),
+    31 => Delivered(1 => choices, 2 => uids),
 });
 
 variants!(Reason {
@@ -124,6 +126,14 @@ variants!(ScriptRefusal {
     4 => TooMany,
     5 => TooLong,
     6 => BadName,
+});
+
+variants!(Choice {
+    1 => AsWished,
+    2 => Fallback,
+    3 => FallbackWithoutFlags,
+    4 => OverQuota,
+    5 => OverLimit,
 });
 
 variants!(Sending { 1 => New, 2 => InDoubt, 3 => Needless });
@@ -153,6 +163,7 @@ impl Receipt {
             Answer::Script(outcome) => Effect::ScriptsEdited(outcome.err()),
             Answer::Sending(sending) => Effect::Sending(sending),
             Answer::Revival(revival) => Effect::Revival(revival),
+            Answer::Delivered(it) => Effect::Delivered(it.choices, it.uids),
             Answer::Filed(uids) => Effect::Filed(uids),
             Answer::Expunged(uids) => Effect::Expunged(uids),
             Answer::FolderCreated(folder, salt) => Effect::FolderCreated(folder, salt),
@@ -196,6 +207,7 @@ impl From<Effect> for Answer {
             Effect::ScriptsEdited(refusal) => Self::Script(refusal.map_or(Ok(Bytes::new()), Err)),
             Effect::Sending(sending) => Self::Sending(sending),
             Effect::Revival(revival) => Self::Revival(revival),
+            Effect::Delivered(choices, uids) => Self::Delivered(Delivered { choices, uids }),
             Effect::Filed(uids) => Self::Filed(uids),
             Effect::Expunged(uids) => Self::Expunged(uids),
             Effect::FolderCreated(folder, salt) => Self::FolderCreated(folder, salt),

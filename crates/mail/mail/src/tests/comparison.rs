@@ -1,6 +1,7 @@
 //! Random calls, repeated and interleaved, on a store whose tiny cache interrupts every job.
 
 mod converting;
+mod delivering;
 mod looking;
 mod packing;
 mod reshaping;
@@ -262,6 +263,7 @@ impl<'r> World<'r> {
                 (change, uploaded) = self.append(person, to);
                 change
             }
+            15..22 if self.level() >= DELIVERY_LEVEL => self.delivery(person),
             15..62 => copy(
                 folder,
                 uids,

@@ -8,6 +8,7 @@ mod comparison;
 mod costs;
 mod crossings;
 mod default_folders;
+mod deliveries;
 mod exactly_once;
 mod filters;
 mod forged;

@@ -83,6 +83,7 @@ impl PlainAccount {
     /// `uploaded` is what an append's upload holds.
     pub fn apply(&mut self, change: &Change, uploaded: &[u8]) -> Result<Answer, Refusal> {
         match change {
+            Change::Deliver(delivery) => return Ok(Answer::Delivered(self.deliver(delivery))),
             Change::SetQuota { bytes } => self.quota = *bytes,
             Change::Append { folder, message } => {
                 let content =

@@ -1,12 +1,12 @@
 //! What Sieve's `duplicate` knows of one delivery.
 //!
-//! An id is noted only after its message has been saved. So a failure can hide a duplicate, and never
+//! An id is noted by the transaction that saves its message. So no failure
 //! makes a message pass for the duplicate of one that was not saved.
 //!
 //! A message that no folder got was redirected or discarded for one address. Its note holds for that
 //! address alone, and not against a message that anybody has redirected, which may be the only copy.
 
-use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, SendingId};
+use candor_mail::{Address, Answer, Operation, Query, Refusal, SeenNote, SendingId};
 use candor_sieve::Tracked;
 
 use super::sending::id_of;
@@ -83,11 +83,11 @@ impl Duplicates {
         Ok(false)
     }
 
-    /// The changes to make once the message is saved.
-    pub fn notes(&self, tracked: &[Tracked], is_filed: bool) -> impl Iterator<Item = Change> {
+    /// They are saved with the message.
+    pub fn notes(&self, tracked: &[Tracked], is_filed: bool) -> impl Iterator<Item = SeenNote> {
         let noted =
             (tracked.iter()).filter(|it| it.counts_from_last || !self.found.contains(&it.id));
-        noted.map(move |it| Change::NoteSeen {
+        noted.map(move |it| SeenNote {
             id: match is_filed || self.notes_found.contains(&self.id(it)) {
                 true => self.id(it),
                 false => self.id_if_unfiled(it),

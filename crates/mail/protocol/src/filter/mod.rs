@@ -2,20 +2,20 @@
 //!
 //! | what happens | the message |
 //! |---|---|
-//! | a script fails, loops or is too costly; the relay refuses a redirect | is kept in INBOX |
-//! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
-//! | the relay is down, or puts a redirect off | waits in the account's `outbox` |
+//! | a script fails, loops or is too costly | is kept in INBOX |
+//! | a folder is missing, or the copies don't fit | is kept in INBOX, by the active |
+//! | a script redirects or answers it | is saved first, and the account's `outbox` then sends that |
 //! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
 
 mod attempt;
 mod compiled;
 mod duplicates;
 mod including;
+mod level_5;
 mod outbox;
 mod own_addresses;
 mod pinned;
 mod relay;
-mod responses;
 mod sending;
 mod transcript;
 mod turns;
@@ -27,7 +27,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Answer, Flags, Incarnation, Operation, Query, Refusal, Uses, canonical_name,
+    Address, Answer, Filing, Flags, Incarnation, Operation, Query, Refusal, Uses, Wish,
+    canonical_name,
 };
 use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
@@ -37,9 +38,9 @@ pub use candor_sieve::{Script, SpamScale};
 pub use compiled::Compiled;
 pub(crate) use compiled::Held;
 use duplicates::Duplicates;
+pub(crate) use level_5::deliver;
 pub use outbox::Retries;
 pub use relay::Relay;
-use sending::Sender;
 pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
 pub use turns::Turns;
@@ -106,15 +107,24 @@ struct Facts {
 }
 
 impl Filtering {
-    /// Sends what the scripts want sent, and says what to save.
+    /// Says what the scripts want saved and sent. It changes nothing.
     pub async fn filter(
         self,
         service: &impl MailService,
         settings: &Settings,
         content: &Result<Content, Refusal>,
-    ) -> Verdict {
+    ) -> Result<Verdict, Refusal> {
         if self.scripts.is_empty() {
-            return Verdict::Keep;
+            let kept = self.fallback(Flags::default());
+            let wish = Wish {
+                filings: vec![kept.clone()],
+                fallback: Some(kept),
+                ..Wish::default()
+            };
+            return Ok(Verdict {
+                wish,
+                remarks: None,
+            });
         }
         let service = &pinned::Pinned {
             service: service.clone(),
@@ -126,7 +136,15 @@ impl Filtering {
                 .decide(service, settings, content.as_ref().map_err(Refusal::clone)?)
                 .await
         };
-        Box::pin(filtered).await.unwrap_or_else(Verdict::Defer)
+        Box::pin(filtered).await
+    }
+
+    fn fallback(&self, flags: Flags) -> Filing {
+        Filing {
+            folder: self.folder.clone(),
+            flags,
+            creates: None,
+        }
     }
 
     async fn decide(
@@ -149,27 +167,24 @@ impl Filtering {
             aliases: self.known_aliases.clone(),
             ..Facts::default()
         };
-        let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
-        let (mut redirects, mut remarks) = (Vec::new(), Remarks::default());
+        let (mut wish, mut remarks) = (Wish::default(), Remarks::default());
+        let (mut keep, mut site_flags) = (Some(Vec::new()), Flags::default());
         // A script with `duplicate` needs the time.
         let was_delivered_before =
             unix_seconds > 0 && self.start_of(content).was_delivered_before();
-        let duplicates_of = |script: &Held| {
-            Duplicates::new(
+        let mut tracked = Vec::new();
+        // By a later `fileinto` of the same folder, whose flags then count.
+        let (mut is_keep_outdone, mut is_handed_on) = (false, true);
+        for script in &self.scripts {
+            let Some(flags) = keep.clone().filter(|_| is_handed_on) else {
+                break;
+            };
+            let mut duplicates = Duplicates::new(
                 script.is_of_site(),
                 &self.recipient,
                 was_delivered_before,
                 unix_seconds,
-            )
-        };
-        let mut tracked = Vec::new();
-        // By a later `fileinto` of the same folder, whose flags then count.
-        let (mut is_keep_outdone, mut is_handed_on) = (false, true);
-        for (place, script) in self.scripts.iter().enumerate() {
-            let Some(flags) = keep.clone().filter(|_| is_handed_on) else {
-                break;
-            };
-            let mut duplicates = duplicates_of(script);
+            );
             let result = self
                 .settle(
                     (service, settings),
@@ -191,61 +206,36 @@ impl Filtering {
                 remarks.has_failed = true;
                 continue;
             };
-            let mut lacks_redirect = outcome.has_loop;
             if outcome.has_loop {
                 let account = &self.account;
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
             }
-            match outcome.rejection {
-                // The site's redirect can wait only at the mail server.
-                Some(_) if filings.is_empty() && !redirects.is_empty() => {
-                    return Err(Refusal::Unavailable);
-                }
-                Some(reason) if filings.is_empty() => return Ok(Verdict::Reject(reason)),
-                rejection @ Some(_) => {
-                    remarks.rejection = rejection;
-                    return Ok(Verdict::File(filings, redirects, remarks));
-                }
-                None => {}
+            if let Some(why) = &outcome.unsent_notification {
+                let account = &self.account;
+                tracing::info!(%account, why, "a notification is left out");
+                remarks.has_failed = true;
+            }
+            if let Some(relay) = &settings.relay {
+                (self.add_sendings(service, relay, content, &outcome, &mut wish)).await;
+                remarks.redirected_to.append(&mut outcome.redirects);
+            }
+            if outcome.rejection.is_some() {
+                remarks.rejection = outcome.rejection;
+                return Ok(Verdict {
+                    wish,
+                    remarks: Some(remarks),
+                });
             }
             tracked.push((duplicates, std::mem::take(&mut outcome.tracked)));
-            if let Some(relay) = &settings.relay {
-                let sender = Sender {
-                    service,
-                    relay,
-                    filtering: &self,
-                    content,
-                };
-                let is_kept = match (&outcome.keep, self.scripts.get(place + 1)) {
-                    // An earlier script's `keep` only hands the message on, so the next decides whether it bounces.
-                    (Some(flags), Some(next)) if sender.sends_without_room(&outcome).await => {
-                        let facts = Facts {
-                            flags: flags.clone(),
-                            ..facts.clone()
-                        };
-                        let duplicates = &mut duplicates_of(next);
-                        let trial =
-                            self.settle((service, settings), next, content, facts, duplicates);
-                        saves(Box::pin(trial).await?)
-                    }
-                    (keep, next) => keep.is_some() && next.is_none(),
-                };
-                let is_saved = is_kept || !filings.is_empty() || !outcome.filings.is_empty();
-                let unsent = sender.send(&outcome, is_saved).await?;
-                redirects.extend(unsent.for_now);
-                outcome.redirects.retain(|it| !unsent.refused.contains(it));
-                remarks.redirected_to.append(&mut outcome.redirects);
-                lacks_redirect |= !unsent.refused.is_empty();
-            }
             // One that is kept only for want of a redirect is not handed on, or the next script could discard it.
             is_handed_on = outcome.keep.is_some();
-            if lacks_redirect {
+            if outcome.has_loop {
                 remarks.has_failed = true;
                 self.keep_for_good(&mut outcome, flags);
             }
             if script.is_of_site() {
-                remarks.site_flags = flags_named(outcome.keep.clone().unwrap_or_default());
-                remarks.site_flags.system &= !Flags::DELETED;
+                site_flags = flags_named(outcome.keep.clone().unwrap_or_default());
+                site_flags.system &= !Flags::DELETED;
             }
             let later = &outcome.filings[outcome.filings_before_keep..];
             is_keep_outdone = later
@@ -263,7 +253,7 @@ impl Filtering {
                     .find(|(name, _)| is_meant(name))
                     .map_or(Uses::NONE, |it| it.1);
                 add(
-                    &mut filings,
+                    &mut wish.filings,
                     &filing.folder,
                     filing.flags,
                     filing.creates.then_some(uses),
@@ -272,14 +262,18 @@ impl Filtering {
             keep = outcome.keep;
         }
         if let Some(flags) = keep.filter(|_| !is_keep_outdone) {
-            add(&mut filings, &self.folder, flags, None);
+            add(&mut wish.filings, &self.folder, flags, None);
         }
-        let is_filed = filings.iter().any(|it| !it.flags.has(Flags::DELETED));
+        let is_filed = wish.filings.iter().any(|it| !it.flags.has(Flags::DELETED));
         for (duplicates, tracked) in &tracked {
             let notes = duplicates.notes(tracked, is_filed);
-            (remarks.later_changes).extend(notes);
+            remarks.seen.extend(notes);
         }
-        Ok(Verdict::File(filings, redirects, remarks))
+        wish.fallback = Some(self.fallback(site_flags));
+        Ok(Verdict {
+            wish,
+            remarks: Some(remarks),
+        })
     }
 
     /// The script may have marked its copy as deleted only because it counted on a redirect.
@@ -307,10 +301,6 @@ impl Filtering {
             let Some(Ok(outcome)) = &mut result else {
                 return Ok(result);
             };
-            // Only the site's script gets here, and an older active would not know the calls.
-            if service.level() < upload::LATER_EXTENSIONS_LEVEL {
-                outcome.tracked.clear();
-            }
             if duplicates
                 .look_up(service, &self.account, &outcome.tracked)
                 .await?
@@ -392,13 +382,6 @@ impl Filtering {
         }
         Ok(result)
     }
-}
-
-/// Whether the last script's run leaves the message in some folder.
-fn saves(run: Option<Result<Outcome, Error>>) -> bool {
-    run.and_then(Result::ok).is_none_or(|it| {
-        it.rejection.is_none() && (it.keep.is_some() || it.has_loop || !it.filings.is_empty())
-    })
 }
 
 async fn folders(service: &impl MailService, account: &Address) -> Result<Arc<[Folder]>, Refusal> {

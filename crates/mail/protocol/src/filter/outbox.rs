@@ -1,9 +1,9 @@
-//! Tries again the redirects that the relay did not take when their message was delivered.
+//! Sends the redirects and letters that deliveries have saved in the accounts' outboxes.
 //!
-//! | the relay | the redirect |
+//! | the relay | the redirect or letter |
 //! |---|---|
 //! | takes it | leaves the outbox |
-//! | refuses it, or fails at a try after five days | leaves it, and INBOX gets a notice |
+//! | refuses it, or fails at a try after five days | leaves it, and for a redirect INBOX gets a notice |
 //! | fails sooner | waits for its next try, which was set before this one |
 
 use std::collections::HashSet;
@@ -19,18 +19,18 @@ use candor_mime::{Scanner, decode_header, fields, format_date};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::attempt::Attempt;
 use super::relay::Failure;
-use super::sending::{DAY_SECONDS, Occasion, REDIRECT_KEPT_SECONDS, redirect_once};
-use super::{Memory, Settings};
+use super::sending::{DAY_SECONDS, SENDING_KEPT_SECONDS};
+use super::{Memory, Relay, Settings};
 use crate::imap::per_account::PerAccount;
 use crate::{MailService, pace};
 
 /// As long as mail servers usually go on trying.
 const GIVE_UP_AFTER_DAYS: u64 = 5;
-/// The relay's other connections are left to deliveries.
-const MAX_TRIES_AT_ONCE: usize = 16;
+const MAX_TRIES_AT_ONCE: usize = Relay::MAX_CONNECTIONS;
 /// So that mail on which the relay hangs holds up no other account's.
-const MAX_TRIES_OF_ACCOUNT: usize = 2;
+const MAX_TRIES_OF_ACCOUNT: usize = 4;
 /// Under way, or waiting for their turn.
 const MAX_BEGUN: usize = 4096;
 /// After an error of the database. The redirect is in a mailbox that takes no change just now.
@@ -108,20 +108,19 @@ async fn retry(
     };
     let redirect = queued.redirect;
     let waited = now.saturating_sub(redirect.since_unix_seconds.unwrap_or(now));
-    let may_lack_note = queued.is_from_earlier_timeline || waited >= REDIRECT_KEPT_SECONDS;
+    let may_lack_note = queued.is_from_earlier_timeline || waited >= SENDING_KEPT_SECONDS;
     let (message, _claims) = read(service, &settings.memory, due).await?;
     let sent = match &settings.relay {
         Some(relay) => {
-            redirect_once(
+            let attempt = Attempt {
                 service,
-                &relay.patient(),
                 account,
-                &redirect,
-                [&message, b""],
-                now,
-                Occasion::Retry { may_lack_note },
-            )
-            .await?
+                envelope: &redirect,
+                unix_seconds: now,
+                kept_seconds: SENDING_KEPT_SECONDS,
+                may_lack_note,
+            };
+            attempt.send(relay, &message).await?
         }
         None => Err(std::io::Error::other("this server has no relay any more").into()),
     };
@@ -132,7 +131,7 @@ async fn retry(
             if matches!(failure, Failure::Refused(_))
                 || waited >= GIVE_UP_AFTER_DAYS * DAY_SECONDS =>
         {
-            tracing::warn!(%account, %failure, "a redirect is given up; INBOX gets a notice");
+            tracing::warn!(%account, %failure, "a script's mail is given up");
             let notice = notice(account, &redirect, &failure, &message, now);
             OutboxStep::Return { notice }
         }

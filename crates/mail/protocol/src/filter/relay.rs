@@ -1,7 +1,6 @@
 //! Hands one message to the site's SMTP relay (RFC 5321), which must trust this node by its address.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,20 +8,16 @@ use candor_dial::Destination;
 use futures_util::TryFutureExt;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
 
-use super::responses::LateResponses;
 use crate::alarm::within;
 use crate::pace;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For all that comes before the final dot. A delivery waits as long again for the reply to that.
-pub(super) const STAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For all that comes before the final dot.
+const STAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For the reply to the final dot (RFC 5321, section 4.5.3.2.6). To give up sooner sends the message twice.
 const END_TIMEOUT: Duration = Duration::from_secs(10 * 60);
-/// So many first tries may wait beyond [`STAGE_TIMEOUT`]. The other connections are needed for new mail.
-const MAX_OVERDUE: usize = 16;
 const MAX_REPLY_BYTES: u64 = 16 << 10;
 const WRITTEN_AT_ONCE_BYTES: usize = 32 << 10;
 
@@ -33,12 +28,9 @@ pub struct Relay {
     /// This node's.
     pub hostname: String,
     connections: Arc<Semaphore>,
-    /// Absent if every sending may wait that long.
-    overdue: Option<Arc<Semaphore>>,
-    pub(super) late_responses: LateResponses,
 }
 
-pub(super) struct Letter<'a> {
+pub(super) struct Mail<'a> {
     pub from: &'a str,
     pub to: &'a str,
     pub parts: Vec<&'a [u8]>,
@@ -48,7 +40,7 @@ pub(super) struct Letter<'a> {
 pub(super) enum Failure {
     #[error("the relay refused it with {0}")]
     Refused(u16),
-    /// The relay works, but does not take this letter now.
+    /// The relay works, but does not take this message now.
     #[error("the relay put it off with {0}")]
     PutOff(u16),
     #[error("{0}")]
@@ -58,13 +50,6 @@ pub(super) enum Failure {
     Unanswered(io::Error),
     #[error("the relay is still busy with it")]
     UnderWay,
-}
-
-/// The relay has all of a letter but its final dot.
-pub(super) struct Offered {
-    connection: Connection,
-    overdue: Option<Arc<Semaphore>>,
-    _place: OwnedSemaphorePermit,
 }
 
 struct Connection(BufReader<TcpStream>);
@@ -78,20 +63,10 @@ impl Relay {
             address,
             hostname,
             connections: Semaphore::new(Self::MAX_CONNECTIONS).into(),
-            late_responses: LateResponses::default(),
-            overdue: Some(Semaphore::new(MAX_OVERDUE).into()),
         }
     }
 
-    /// The same relay, for a caller that has its own bound on connections.
-    pub(super) fn patient(&self) -> Self {
-        Self {
-            overdue: None,
-            ..self.clone()
-        }
-    }
-
-    pub(super) async fn offer(&self, letter: &Letter<'_>) -> Result<Offered, Failure> {
+    pub(super) async fn send(&self, mail: &Mail<'_>) -> Result<(), Failure> {
         let place = self.connections.clone().acquire_owned();
         let _place = within(CONNECT_TIMEOUT, place.map_err(io::Error::other)).await?;
         let relay = Destination::new(self.address.clone());
@@ -99,30 +74,11 @@ impl Relay {
         stream.set_nodelay(true)?;
         let mut connection = Connection(BufReader::new(stream));
         within(STAGE_TIMEOUT, async {
-            Ok(connection.offer(&self.hostname, letter).await)
+            Ok(connection.offer(&self.hostname, mail).await)
         })
         .await??;
-        Ok(Offered {
-            connection,
-            overdue: self.overdue.clone(),
-            _place,
-        })
-    }
-}
-
-impl Offered {
-    pub async fn end(mut self) -> Result<(), Failure> {
-        let end = {
-            let mut reply = pin!(within(END_TIMEOUT, self.connection.ask(".\r\n")));
-            match timeout(STAGE_TIMEOUT, &mut reply).await {
-                Ok(end) => end,
-                Err(elapsed) => match self.overdue.map(Semaphore::try_acquire_owned).transpose() {
-                    Ok(_place) => reply.await,
-                    Err(_) => Err(elapsed.into()),
-                },
-            }
-        };
-        _ = self.connection.0.get_ref().try_write(b"QUIT\r\n");
+        let end = within(END_TIMEOUT, connection.ask(".\r\n")).await;
+        _ = connection.0.get_ref().try_write(b"QUIT\r\n");
         expect(250, end.map_err(Failure::Unanswered)?.0)
     }
 }
@@ -139,20 +95,20 @@ fn expect(wanted: u16, code: u16) -> Result<(), Failure> {
 
 impl Connection {
     /// All but the final dot.
-    async fn offer(&mut self, hostname: &str, letter: &Letter<'_>) -> Result<(), Failure> {
+    async fn offer(&mut self, hostname: &str, mail: &Mail<'_>) -> Result<(), Failure> {
         expect(220, self.ask("").await?.0)?;
         let (code, extensions) = self.ask(&format!("EHLO {hostname}\r\n")).await?;
         expect(250, code)?;
-        let Letter { from, to, parts } = letter;
-        let mut mail = format!("MAIL FROM:<{from}>");
+        let Mail { from, to, parts } = mail;
+        let mut opening = format!("MAIL FROM:<{from}>");
         if extensions.contains("8BITMIME") {
-            mail += " BODY=8BITMIME";
+            opening += " BODY=8BITMIME";
         }
         if !from.is_ascii() || !to.is_ascii() {
-            mail += " SMTPUTF8";
+            opening += " SMTPUTF8";
         }
         for (command, wanted) in [
-            (mail, 250),
+            (opening, 250),
             (format!("RCPT TO:<{to}>"), 250),
             ("DATA".into(), 354),
         ] {
@@ -228,12 +184,12 @@ mod tests {
     async fn a_silent_relay_gets_only_so_many_connections() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let relay = Relay::new(listener.local_addr().unwrap().to_string(), "node".into());
-        let letter = Letter {
+        let mail = Mail {
             from: "",
             to: "a@b",
             parts: Vec::new(),
         };
-        let sendings = join_all((0..=Relay::MAX_CONNECTIONS).map(|_| relay.offer(&letter)));
+        let sendings = join_all((0..=Relay::MAX_CONNECTIONS).map(|_| relay.send(&mail)));
         let count = async {
             let mut open = Vec::new();
             while open.len() < Relay::MAX_CONNECTIONS {

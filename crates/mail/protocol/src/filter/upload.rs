@@ -5,7 +5,7 @@ use candor_sieve::{LATER_EXTENSIONS, Script, ScriptName};
 
 use super::Settings;
 
-pub(super) const LATER_EXTENSIONS_LEVEL: u64 = 4;
+const LATER_EXTENSIONS_LEVEL: u64 = 6;
 
 pub(crate) fn offered_extensions(
     has_relay: bool,

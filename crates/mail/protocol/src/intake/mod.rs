@@ -9,7 +9,6 @@ mod series;
 mod window;
 
 use bytes::Bytes;
-use candor_events::Place;
 use candor_mail::{
     Address, Flags, Incarnation, InternalDate, MAX_BLOCKS, MAX_STRUCTURE_BYTES, News, Refusal, Uid,
     UidValidity, Watch,
@@ -17,12 +16,12 @@ use candor_mail::{
 use candor_mime::Scanner;
 
 use crate::contained::contain;
-use crate::filter::Verdict;
 use crate::{MailService, pace};
 pub use batch::Batch;
 pub use budget::Budget;
 use budget::{Claim, Claimant};
-use deliveries::Deliveries;
+use deliveries::{Deliveries, Progress};
+pub(crate) use deliveries::{Filed, Orders};
 use pieces::Pieces;
 pub use series::Series;
 
@@ -45,6 +44,8 @@ pub struct Target {
     pub date: InternalDate,
     /// Goes with the request that saves the message.
     pub watch: Option<Watch>,
+    /// Then it may go to no folder, so it is not weighed against the quota until its end.
+    pub may_be_redirected: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -132,18 +133,16 @@ impl<S: MailService> Intake<S> {
         }
     }
 
-    /// Like [`Self::save`], with a verdict for each target. Those with the same number in `twins` want
-    /// one copy between them.
-    pub(crate) async fn file(
-        mut self,
-        verdicts: &[Verdict],
-        twins: &[usize],
-    ) -> (Option<Bytes>, Vec<Result<Vec<Place>, Refusal>>) {
+    /// Like [`Self::save`], as scripts have decided.
+    pub(crate) async fn file(mut self, orders: &Orders<'_>) -> (Option<Bytes>, Vec<Filed>) {
         let blocks = self.pieces.end_packing();
         match with_structure(self.pieces.finish().await, self.scanner) {
             Ok((rest, structure)) => {
-                let filing =
-                    (rest.deliveries).file(rest.last_piece, &blocks, &structure, verdicts, twins);
+                let piece = &rest.last_piece;
+                let message_for = |to: &Progress, uploaded| {
+                    to.message(uploaded, piece.clone(), &blocks, &structure)
+                };
+                let filing = rest.deliveries.file(orders, piece.len(), message_for);
                 (structure.envelope.message_id.clone(), filing.await)
             }
             Err(refusal) => (None, vec![Err(refusal); self.targets]),

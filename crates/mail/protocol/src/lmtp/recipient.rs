@@ -118,7 +118,7 @@ impl Recipient {
     }
 
     /// Whether both name one account with one detail, and so want one copy between them.
-    pub fn is_twin_of(&self, other: &Self) -> bool {
+    pub fn shares_copies_with(&self, other: &Self) -> bool {
         (&self.account, &self.detail) == (&other.account, &other.detail)
             && (self.incarnation.zip(other.incarnation)).is_none_or(|(one, two)| one == two)
     }

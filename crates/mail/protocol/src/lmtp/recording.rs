@@ -68,6 +68,16 @@ impl Fate {
         } else {
             outcome
         };
+        if let Self::Accepted(
+            places,
+            Some(Remarks {
+                has_failed: true, ..
+            }),
+        ) = self
+        {
+            let (account, copies) = (&recipient.account, places.len());
+            tracing::info!(%account, copies, "a message is saved, but not all that its script asked for was done");
+        }
         timings::note(Operation::Delivery, outcome, arrival.took);
         let (saved, redirects) = match self {
             Self::Accepted(places, Some(remarks)) => (&places[..], &remarks.redirected_to[..]),

@@ -400,6 +400,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 zone_minutes: 0,
             },
             watch: None,
+            may_be_redirected: recipient.scripts.iter().any(|it| it.needs.body),
         };
         iter::zip(&transaction.recipients, ids)
             .map(target)

@@ -43,7 +43,7 @@ impl Transaction {
     pub fn accept(&mut self, mut recipient: Recipient) -> Reply {
         let mut known = None;
         for (place, other) in self.recipients.iter_mut().enumerate() {
-            if other.is_twin_of(&recipient) {
+            if other.shares_copies_with(&recipient) {
                 // Either's copy may stand for both.
                 other.incarnation = other.incarnation.or(recipient.incarnation);
                 recipient.incarnation = other.incarnation;

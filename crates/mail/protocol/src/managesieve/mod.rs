@@ -172,12 +172,10 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
 
     fn capabilities(&mut self) -> Status {
         let has_relay = self.settings.has_relay;
+        let extensions = Vec::from_iter(offered_extensions(has_relay, self.service.level()));
         let mut lines = vec![
             ("IMPLEMENTATION", "Candor".into()),
-            (
-                "SIEVE",
-                Vec::from_iter(offered_extensions(has_relay, self.service.level())).join(" "),
-            ),
+            ("SIEVE", extensions.join(" ")),
             (
                 "SASL",
                 Vec::from_iter(self.mechanisms().map(Mechanism::name)).join(" "),
@@ -188,6 +186,11 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             ),
             ("VERSION", "1.0".into()),
         ];
+        lines.extend(
+            extensions
+                .contains(&"enotify")
+                .then(|| ("NOTIFY", "mailto".into())),
+        );
         lines.extend(
             self.user
                 .as_ref()

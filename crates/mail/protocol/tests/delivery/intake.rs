@@ -17,6 +17,7 @@ fn intake(
     users: impl Iterator<Item = usize>,
 ) -> Intake<Service> {
     let target = |number| Target {
+        may_be_redirected: false,
         incarnation: None,
         account: user(number),
         folder: INBOX.into(),

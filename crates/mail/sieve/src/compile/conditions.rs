@@ -52,6 +52,8 @@ impl Compiler {
             "date" => self.date(given, true)?,
             "currentdate" => self.date(given, false)?,
             "duplicate" => self.duplicate(given)?,
+            "valid_notify_method" => self.valid_notify_method(given)?,
+            "notify_method_capability" => self.notify_capability(given)?,
             "ihave" => self.ihave(given)?,
             name => self.comparison(name, given)?,
         };

@@ -3,6 +3,7 @@
 mod arguments;
 mod conditions;
 mod extended;
+mod notify;
 
 use std::collections::BTreeSet;
 
@@ -13,44 +14,43 @@ use crate::vacation::DAY_SECONDS;
 use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, ScriptName, encoded, refuse, variables};
 use arguments::Arguments;
 
-const EXTENSIONS: [&str; 16] = [
+const EXTENSIONS: [&str; 27] = [
     "body",
     "comparator-i;ascii-casemap",
     "comparator-i;ascii-numeric",
     "comparator-i;octet",
     "copy",
-    "envelope",
-    "ereject",
-    "fileinto",
-    "imap4flags",
-    "mailbox",
-    "reject",
-    "relational",
-    "special-use",
-    "subaddress",
-    "vacation",
-    "variables",
-];
-/// Those that release 0.2 lacks. It would keep every message of an account whose script requires one.
-pub const LATER_EXTENSIONS: [&str; 11] = [
     "date",
     "duplicate",
     "encoded-character",
+    "envelope",
     "environment",
+    "ereject",
+    "fileinto",
     "ihave",
+    "imap4flags",
     "include",
     "index",
+    "mailbox",
     "regex",
+    "reject",
+    "relational",
     "spamtest",
     "spamtestplus",
+    "special-use",
+    "subaddress",
+    "vacation",
     "vacation-seconds",
+    "variables",
 ];
+/// Those that release 0.4 lacks. It would keep every message of an account whose script requires one.
+pub const LATER_EXTENSIONS: [&str; 1] = ["enotify"];
 const NO_RELAY: &str = "this server has no relay, so it cannot send mail";
 
-/// Those that a script may require. Without a relay, nothing can be sent.
+/// Those that are offered. Without a relay, nothing can be sent.
 pub fn extensions(has_relay: bool) -> impl Iterator<Item = &'static str> {
     (EXTENSIONS.into_iter().chain(LATER_EXTENSIONS))
-        .filter(move |it| has_relay || !it.starts_with("vacation"))
+        .filter(move |it| has_relay || !(it.starts_with("vacation") || *it == "enotify"))
 }
 
 struct Compiler {
@@ -87,6 +87,9 @@ impl Script {
         while let Some(call) = calls.next_if(|it| it.name == "require") {
             compiler.require(call)?;
         }
+        let has_later_extensions = LATER_EXTENSIONS
+            .iter()
+            .any(|it| compiler.required.contains(it));
         let mut calls = Vec::from_iter(calls);
         let is_encoded = compiler.required.contains(&"encoded-character");
         if is_encoded {
@@ -96,9 +99,7 @@ impl Script {
         Ok(Self {
             commands: compiler.block(calls.into_iter())?,
             uses_captures: is_encoded || text.split("${").skip(1).any(is_capture),
-            has_later_extensions: LATER_EXTENSIONS
-                .iter()
-                .any(|it| compiler.required.contains(it)),
+            has_later_extensions,
             includes: Vec::from_iter(compiler.includes),
             has_variables: compiler.required.contains(&"variables"),
             needs: compiler.needs,
@@ -141,6 +142,8 @@ impl Compiler {
         for name in given.list()? {
             match extensions(self.has_relay).find(|it| *it == name) {
                 Some(known) => self.enable(known),
+                // Without a relay its notifications are left out, and the script's other rules still run.
+                None if name == "enotify" => self.enable("enotify"),
                 None if matches!(&*name, "vacation" | "vacation-seconds") => {
                     return given.refuse(NO_RELAY);
                 }
@@ -278,6 +281,7 @@ impl Compiler {
             }
             "reject" | "ereject" => Command::Reject(given.string()?),
             "vacation" => Command::Vacation(self.vacation(given)?.into()),
+            "notify" => self.notify(given)?,
             "set" => self.set(given)?,
             "setflag" => self.flags(given, FlagEdit::Set)?,
             "addflag" => self.flags(given, FlagEdit::Add)?,
@@ -318,13 +322,15 @@ impl Compiler {
             ("quotewildcard", Modifier::QuoteWildcard),
             ("quoteregex", Modifier::QuoteRegex),
         ];
-        let by_precedence: [&[_]; 4] = [
+        let by_precedence: [&[_]; 5] = [
             &[("lower", Modifier::Lower), ("upper", Modifier::Upper)],
             &[
                 ("lowerfirst", Modifier::LowerFirst),
                 ("upperfirst", Modifier::UpperFirst),
             ],
             &quotings[..1 + usize::from(self.required.contains(&"regex"))],
+            &[("encodeurl", Modifier::EncodeUrl)]
+                [..usize::from(self.required.contains(&"enotify"))],
             &[("length", Modifier::Length)],
         ];
         let modifiers = by_precedence

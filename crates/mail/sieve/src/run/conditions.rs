@@ -84,6 +84,13 @@ impl<'a> Run<'a> {
             Test::Fail(why) => return Err(Problem::invalid(why)),
             Test::Date(test) => self.date(test)?,
             Test::Duplicate(test) => self.is_duplicate(test)?,
+            Test::ValidNotifyMethods(methods) => self.are_valid_methods(methods)?,
+            Test::NotifyCapability {
+                method,
+                capability,
+                matcher,
+                keys,
+            } => self.has_capability([method, capability], *matcher, keys)?,
             Test::Not(test) => !self.test(test)?,
             Test::AllOf(tests) => !self.any_is(false, tests)?,
             Test::AnyOf(tests) => self.any_is(true, tests)?,

@@ -3,6 +3,7 @@
 mod body;
 mod conditions;
 mod extended;
+mod notify;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -12,7 +13,9 @@ use candor_mime::{Field, FlatPart};
 use crate::message::mailbox;
 use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Vacation};
 use crate::variables::{Variables, edit_flags};
-use crate::{Error, Fuel, MAX_SCRIPT_BYTES, Message, Problem, Response, Script, ScriptName};
+use crate::{
+    Error, Fuel, MAX_SCRIPT_BYTES, Message, Notification, Problem, Response, Script, ScriptName,
+};
 pub use extended::Tracked;
 
 pub const MAX_REDIRECTS: usize = 4;
@@ -38,9 +41,13 @@ pub struct Outcome {
     pub redirects: Vec<String>,
     /// Some redirect was left out, since it would loop or multiply. The message is kept instead.
     pub has_loop: bool,
-    /// If present, there is nothing else.
+    /// If present, there is nothing else but notifications.
     pub rejection: Option<String>,
     pub response: Option<Response>,
+    /// No two are for one address.
+    pub notifications: Vec<Notification>,
+    /// Why some notification was left out.
+    pub unsent_notification: Option<&'static str>,
     /// What `vacation` has taken for the addresses of others. It is right unless [`Message::aliases`] lacked one.
     pub possible_aliases: Vec<String>,
     /// What `duplicate` has asked for. The outcome holds only if [`Message::duplicates`] was right about each.
@@ -233,6 +240,10 @@ impl Run<'_> {
                 self.keeps_implicitly = false;
             }
             Command::Vacation(vacation) => self.vacation(vacation)?,
+            Command::Notify(notify) => self.notify(notify)?,
+            Command::LeaveOutNotification => {
+                self.outcome.unsent_notification = Some("this server has no relay")
+            }
             Command::Set {
                 name,
                 value,

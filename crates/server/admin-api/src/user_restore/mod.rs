@@ -347,6 +347,7 @@ async fn put_back(
     message: &Message,
 ) -> Result<Result<(), Refusal>, ApiError> {
     let target = Target {
+        may_be_redirected: false,
         account: user.clone(),
         incarnation: None,
         folder: folder.to_owned(),

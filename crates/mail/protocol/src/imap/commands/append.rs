@@ -24,6 +24,7 @@ pub async fn append(
 ) -> Outcome {
     let message = command.first;
     let target = Target {
+        may_be_redirected: false,
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
         folder: stored_name(&command.folder, &connection.out)?,

@@ -1,191 +1,182 @@
-//! Saves a message as the scripts have decided.
+//! Saves a message as the scripts have decided, with one change for all the addresses of an account.
 //!
-//! Twins are addresses of one account, and each folder gets one copy for all of them. So they take
-//! turns, and each leaves out the copies that an earlier one has made.
+//! An address with a detail (`user+detail@`) gets its own copy, with its own trace fields, whether or
+//! not a script runs. So it is in a group of its own, and has a change of its own.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bytes::Bytes;
 use candor_events::Place;
-use candor_mail::{Answer, Change, Filing, Flags, NewMessage, Redirect, Refusal};
-use candor_mime::Structure;
+use candor_mail::{
+    Choice, Delivered, Delivery, Filing, MAX_FILINGS, MAX_SEEN_NOTES, NewMessage, Refusal,
+    SeenNote, Wish,
+};
 use futures_util::stream::{self, StreamExt};
 
-use super::{Block, Deliveries, Delivery, calls_at_once};
+use super::{Deliveries, Progress, calls_at_once};
 use crate::MailService;
-use crate::filter::Verdict;
+use crate::filter::{self, Relay, Verdict};
 
-/// A folder, and whether its copy has `\Deleted`. Such a copy cannot stand for one that is to stay.
-type CopyKey = (String, bool);
+/// Of one change, beside its first wish.
+const MAX_WISH_BYTES: usize = 256 << 10;
 
-fn key_of(filing: &Filing) -> CopyKey {
-    (filing.folder.clone(), filing.flags.has(Flags::DELETED))
+/// The copies that were saved for one address.
+pub(crate) type Filed = Result<Vec<Place>, Refusal>;
+
+/// What is to be done for each target.
+pub(crate) struct Orders<'a> {
+    pub verdicts: &'a [Result<Verdict, Refusal>],
+    /// Targets with the same number share their copies.
+    pub groups: &'a [usize],
+    pub relay: Option<&'a Relay>,
 }
 
-/// What one address needs to know of its twins.
+/// The change for one group, as it is gathered.
 #[derive(Default)]
-struct Twins<'a> {
-    /// The copies that the earlier ones have made, or have finally failed to make.
-    copies: HashMap<CopyKey, Result<Place, Refusal>>,
-    later: &'a [&'a Verdict],
+struct Gathered {
+    delivery: Delivery,
+    /// The target of each wish.
+    places: Vec<usize>,
+    /// The target whose trace fields and upload the message has.
+    carrier: Option<usize>,
+    copies: HashSet<(String, bool)>,
+    redirects: HashSet<[u8; 16]>,
+    bytes: usize,
 }
 
-impl Twins<'_> {
-    /// Gives the copies that are about to be made the flags that the later twins want for them.
-    fn add_later_wishes(&self, filings: &mut [Filing]) {
-        let places = HashMap::<_, _>::from_iter(filings.iter().map(key_of).zip(0..));
-        for wish in self.later.iter().flat_map(|it| it.filings()) {
-            let Some(&at) = places.get(&key_of(wish)) else {
-                continue;
-            };
-            let Filing { flags, creates, .. } = &mut filings[at];
-            *creates = creates.or(wish.creates);
-            flags.system |= wish.flags.system;
-            let known = HashSet::<_>::from_iter(flags.keywords.clone());
-            let further = wish.flags.keywords.iter().filter(|it| !known.contains(*it));
-            flags.keywords.extend(further.cloned());
-        }
+impl Gathered {
+    /// False once one transaction could not hold it.
+    fn admits(&mut self, wish: &Wish) -> bool {
+        let filings = wish.filings.iter().chain(&wish.fallback);
+        self.copies.extend(filings.map(Filing::copy_key));
+        self.redirects
+            .extend(wish.redirects.iter().map(|it| it.id.0));
+        self.bytes += wish.bytes();
+        let count = self.copies.len().max(self.redirects.len());
+        self.places.is_empty() || (count <= MAX_FILINGS && self.bytes <= MAX_WISH_BYTES)
+    }
+
+    /// What each wish has got.
+    fn results(&self, delivered: &Delivered) -> Vec<Filed> {
+        let copies = self.delivery.copies(&delivered.choices);
+        let uids =
+            HashMap::<_, _>::from_iter(copies.iter().map(Filing::copy_key).zip(&delivered.uids));
+        let place = |filing: Filing| Place {
+            uid: uids.get(&filing.copy_key()).map(|it| it.0),
+            folder: filing.folder,
+        };
+        let result = |(wish, &choice): (&Wish, &Choice)| match choice.refusal() {
+            Some(refusal) => Err(refusal),
+            None => Ok(wish.filings_for(choice).into_iter().map(place).collect()),
+        };
+        let chosen = self.delivery.wishes.iter().zip(&delivered.choices);
+        chosen.map(result).collect()
     }
 }
 
 impl<S: MailService> Deliveries<S> {
-    pub async fn file(
+    /// `message_for` gives the message as one target would save it, with a last piece of `piece_bytes`.
+    pub(in crate::intake) async fn file(
         mut self,
-        last_piece: Bytes,
-        blocks: &[Block],
-        structure: &Structure,
-        verdicts: &[Verdict],
-        twins: &[usize],
-    ) -> Vec<Result<Vec<Place>, Refusal>> {
-        let (service, uploaded) = (&self.service, self.uploaded_bytes);
-        let mut sets = BTreeMap::<_, Vec<_>>::new();
-        for (place, delivery) in self.list.iter_mut().enumerate() {
-            sets.entry(twins[place])
-                .or_default()
-                .push((place, delivery));
-        }
-        let mut calls = Vec::new();
-        for set in sets.into_values() {
-            let last_piece = &last_piece;
-            calls.push(async move {
-                let verdicts = Vec::from_iter(set.iter().map(|it| &verdicts[it.0]));
-                let (mut twins, mut results) = (Twins::default(), Vec::new());
-                for (turn, (place, delivery)) in set.into_iter().enumerate() {
-                    twins.later = &verdicts[turn + 1..];
-                    let message = delivery.message(uploaded, last_piece.clone(), blocks, structure);
-                    let result = delivery.carry_out(service, verdicts[turn], &mut twins, &message);
-                    results.push((place, result.await));
+        orders: &Orders<'_>,
+        piece_bytes: usize,
+        message_for: impl Fn(&Progress, u64) -> NewMessage,
+    ) -> Vec<Filed> {
+        let mut results = vec![Ok(Vec::new()); self.list.len()];
+        let groups = self.gather(orders, &mut results);
+        // The ids that `duplicate` has seen go with their account's last change, and only if all its
+        // other addresses have been served. One that is put off would pass for a duplicate next time.
+        let mut seen = self.seen_by_last_group(orders);
+        let (last, first) = groups.into_iter().partition(|it| seen.contains_key(&it.0));
+        let rounds: [Vec<_>; 2] = [first, last];
+        for mut round in rounds {
+            let failed = self.list.iter().zip(&results).filter(|it| it.1.is_err());
+            let failed = HashSet::<_>::from_iter(failed.map(|it| &it.0.target.account));
+            for (group, gathered) in &mut round {
+                if !failed.contains(&self.list[*group].target.account) {
+                    gathered.delivery.seen = seen.remove(group).unwrap_or_default();
                 }
-                results
-            });
-        }
-        let at_once = calls_at_once(last_piece.len());
-        let mut results = stream::iter(calls).buffered(at_once).concat().await;
-        results.sort_unstable_by_key(|(place, _)| *place);
-        results.into_iter().map(|(_, result)| result).collect()
-    }
-}
-
-impl Delivery {
-    /// A message that can't be filed as a script wants is kept in its target's own folder. Such a
-    /// refusal has a receipt, so no copy of that call can save the message too.
-    async fn carry_out(
-        &mut self,
-        service: &impl MailService,
-        verdict: &Verdict,
-        twins: &mut Twins<'_>,
-        message: &NewMessage,
-    ) -> Result<Vec<Place>, Refusal> {
-        let own_folder = [Filing {
-            folder: self.target.folder.clone(),
-            flags: Flags::default(),
-            creates: None,
-        }];
-        let (filings, redirects, remarks) = match verdict {
-            Verdict::Defer(refusal) => return Err(refusal.clone()),
-            Verdict::Reject(_) => return Ok(Vec::new()),
-            Verdict::Keep => return self.file(service, &own_folder, &[], twins, message).await,
-            Verdict::File(filings, redirects, remarks) => (filings, redirects, remarks),
-        };
-        let mut result = self.file(service, filings, redirects, twins, message).await;
-        if let Err(refusal) = &result
-            && !refusal.is_temporary()
-        {
-            if remarks.rejection.is_some() {
-                return match redirects.is_empty() {
-                    // Its sender is told, so it need not be kept.
-                    true => Ok(Vec::new()),
-                    // With no copy here, the site's redirect can wait only at the mail server.
-                    false => Err(Refusal::Unavailable),
+            }
+            round.retain(|(_, it)| !(it.places.is_empty() && it.delivery.seen.is_empty()));
+            let (service, mut calls) = (&self.service, Vec::new());
+            for (group, mut gathered) in round {
+                let (list, uploaded, message_for) = (&self.list, self.uploaded_bytes, &message_for);
+                calls.push(async move {
+                    gathered.delivery.message =
+                        gathered.carrier.map(|it| message_for(&list[it], uploaded));
+                    let target = &list[group].target;
+                    let account = (&target.account, target.incarnation);
+                    let delivered =
+                        filter::deliver(service, account, orders.relay, &gathered.delivery).await;
+                    gathered.delivery.message = None;
+                    (gathered, delivered)
+                });
+            }
+            let calls = stream::iter(calls).buffer_unordered(calls_at_once(piece_bytes));
+            for (gathered, delivered) in calls.collect::<Vec<_>>().await {
+                let got = match delivered {
+                    Ok(delivered) => {
+                        let has_message = !delivered.uids.is_empty();
+                        if let Some(carrier) = gathered.carrier.filter(|_| has_message) {
+                            self.list[carrier].upload = None;
+                        }
+                        gathered.results(&delivered)
+                    }
+                    Err(refusal) => vec![Err(refusal); gathered.places.len()],
                 };
-            }
-            let account = &self.target.account;
-            tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
-            let mut flagged = own_folder.clone();
-            flagged[0].flags = remarks.site_flags.clone();
-            result = (self.file(service, &flagged, redirects, twins, message)).await;
-            // The keywords of the site or of its twins must not cost it the message.
-            let may_have_keywords =
-                !(twins.later.is_empty() && flagged[0].flags.keywords.is_empty());
-            if result.as_ref().is_err_and(|it| !it.is_temporary()) && may_have_keywords {
-                twins.later = &[];
-                result = (self.file(service, &own_folder, redirects, twins, message)).await;
+                for (place, result) in gathered.places.into_iter().zip(got) {
+                    results[place] = result;
+                }
             }
         }
-        // The message comes again, or bounces. A twin that shares a copy with it must fare alike.
-        if let Err(refusal) = &result {
-            for filing in filings {
-                (twins.copies.entry(key_of(filing))).or_insert_with(|| Err(refusal.clone()));
-            }
-        }
-        result
+        results
     }
 
-    /// Makes those of the `wanted` copies that no twin has made, and gives the places of all.
-    async fn file(
-        &mut self,
-        service: &impl MailService,
-        wanted: &[Filing],
-        redirects: &[Redirect],
-        twins: &mut Twins<'_>,
-        message: &NewMessage,
-    ) -> Result<Vec<Place>, Refusal> {
-        let mut filings = Vec::new();
-        for filing in wanted {
-            match twins.copies.get(&key_of(filing)) {
-                Some(Ok(_)) => {}
-                Some(Err(refusal)) => return Err(refusal.clone()),
-                None => filings.push(filing.clone()),
-            }
-        }
-        if !(filings.is_empty() && redirects.is_empty()) {
-            match &self.outcome {
-                // It is only to be redirected, and the outbox cannot hold it. So the mail server must.
-                Some(Err(Refusal::OverQuota)) if filings.is_empty() => {
-                    return Err(Refusal::Unavailable);
+    /// Targets that need no change, or cannot be part of one, get their results here.
+    fn gather(&self, orders: &Orders, results: &mut [Filed]) -> BTreeMap<usize, Gathered> {
+        let mut groups = BTreeMap::<_, Gathered>::new();
+        for (place, verdict) in orders.verdicts.iter().enumerate() {
+            let group = groups.entry(orders.groups[place]).or_default();
+            let wish = verdict.as_ref().map(|it| &it.wish);
+            match (wish, &self.list[place].outcome) {
+                (Err(refusal), _) => results[place] = Err(refusal.clone()),
+                (Ok(wish), _) if !wish.needs_message() && wish.letters.is_empty() => {}
+                // Its upload has failed. The sender of a rejected message is told, so that need not be kept.
+                (Ok(wish), Some(Err(refusal))) if wish.needs_message() => {
+                    if wish.fallback.is_some() || refusal.is_temporary() {
+                        results[place] = Err(refusal.clone());
+                    }
                 }
-                Some(Err(refusal)) => return Err(refusal.clone()),
-                _ => {}
-            }
-            twins.add_later_wishes(&mut filings);
-            let keys = Vec::from_iter(filings.iter().map(key_of));
-            let change = Change::File {
-                filings,
-                redirects: redirects.to_vec(),
-                message: message.clone(),
-            };
-            let reply = service.call(self.request(change, None)).await?;
-            self.upload = None;
-            for (at, key) in keys.into_iter().enumerate() {
-                let uid = match &reply.answer {
-                    Answer::Filed(uids) => uids.get(at).map(|it| it.0),
-                    _ => None,
-                };
-                let folder = key.0.clone();
-                twins.copies.insert(key, Ok(Place { folder, uid }));
+                (Ok(wish), _) if !group.admits(wish) => results[place] = Err(Refusal::Busy),
+                (Ok(wish), _) => {
+                    group.carrier = group.carrier.or(wish.needs_message().then_some(place));
+                    group.places.push(place);
+                    group.delivery.wishes.push(wish.clone());
+                }
             }
         }
-        let place = |it| twins.copies[&key_of(it)].clone();
-        wanted.iter().map(place).collect()
+        groups
+    }
+
+    fn seen_by_last_group(&self, orders: &Orders) -> HashMap<usize, Vec<SeenNote>> {
+        let mut accounts = HashMap::<_, (usize, Vec<SeenNote>)>::new();
+        for (place, verdict) in orders.verdicts.iter().enumerate() {
+            let (last, seen) = accounts
+                .entry(&self.list[place].target.account)
+                .or_default();
+            *last = orders.groups[place];
+            for note in verdict
+                .iter()
+                .flat_map(|it| &it.remarks)
+                .flat_map(|it| &it.seen)
+            {
+                if seen.len() < MAX_SEEN_NOTES && seen.iter().all(|it| it.id != note.id) {
+                    seen.push(*note);
+                }
+            }
+        }
+        accounts
+            .into_values()
+            .filter(|it| !it.1.is_empty())
+            .collect()
     }
 }

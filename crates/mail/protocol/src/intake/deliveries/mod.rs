@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 
 use super::{Saved, Target};
 use crate::MailService;
+pub(crate) use filing::{Filed, Orders};
 
 const MAX_CALLS_AT_ONCE: usize = 64;
 /// A call to another node may copy its piece, so fewer large ones go at once.
@@ -22,11 +23,12 @@ const RENEW_EVERY: Duration = Duration::from_secs(UPLOAD_LEASE.as_secs() / 4);
 /// The progress of one message to each of its targets. Dropping it abandons unfinished uploads.
 pub(super) struct Deliveries<S: MailService> {
     service: S,
-    list: Vec<Delivery>,
+    list: Vec<Progress>,
     uploaded_bytes: u64,
 }
 
-struct Delivery {
+/// To one target.
+pub(super) struct Progress {
     target: Target,
     /// Present while the target may hold pieces that belong to no message.
     upload: Option<UploadId>,
@@ -58,7 +60,7 @@ impl Drop for Renewals {
 
 impl<S: MailService> Deliveries<S> {
     pub fn new(service: S, targets: Vec<Target>) -> Self {
-        let begin = |target| Delivery {
+        let begin = |target| Progress {
             target,
             upload: None,
             renewals: None,
@@ -84,7 +86,7 @@ impl<S: MailService> Deliveries<S> {
     /// The change that the piece is for has at least `mail_bytes` of mail.
     pub async fn upload(&mut self, piece: Bytes, mail_bytes: u64) {
         let (service, offset) = (&self.service, self.uploaded_bytes);
-        let upload = |it| Delivery::upload(it, service, offset, piece.clone(), mail_bytes);
+        let upload = |it| Progress::upload(it, service, offset, piece.clone(), mail_bytes);
         for_each_under_way(&mut self.list, piece.len(), upload).await;
         self.uploaded_bytes += piece.len() as u64;
     }
@@ -97,7 +99,7 @@ impl<S: MailService> Deliveries<S> {
     ) -> Vec<Result<Saved, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
         let append = |it| {
-            Delivery::append(
+            Progress::append(
                 it,
                 service,
                 uploaded,
@@ -151,9 +153,9 @@ fn calls_at_once(call_bytes: usize) -> usize {
 }
 
 async fn for_each_under_way<'a, F: Future<Output = ()>>(
-    list: &'a mut [Delivery],
+    list: &'a mut [Progress],
     call_bytes: usize,
-    call: impl Fn(&'a mut Delivery) -> F,
+    call: impl Fn(&'a mut Progress) -> F,
 ) {
     let at_once = calls_at_once(call_bytes);
     let mut calls = FuturesUnordered::new();
@@ -168,7 +170,7 @@ async fn for_each_under_way<'a, F: Future<Output = ()>>(
     while calls.next().await.is_some() {}
 }
 
-impl Delivery {
+impl Progress {
     async fn upload(
         &mut self,
         service: &impl MailService,
@@ -186,9 +188,19 @@ impl Delivery {
                 upload,
                 offset,
                 piece,
-                mail_bytes,
+                mail_bytes: if self.target.may_be_redirected {
+                    0
+                } else {
+                    mail_bytes
+                },
             };
-            service.call(self.request(change, None)).await
+            match service.call(self.request(change, None)).await {
+                // The limit on uploads follows from the quota.
+                Err(Refusal::OverLimit(_)) if self.target.may_be_redirected => {
+                    Err(Refusal::OverQuota)
+                }
+                reply => reply,
+            }
         };
         self.outcome = sent.await.err().map(Err);
         // At once, since the client may take long to end its message, and others need the room.
@@ -218,7 +230,7 @@ impl Delivery {
         self.outcome = Some(outcome);
     }
 
-    fn message(
+    pub(super) fn message(
         &self,
         uploaded_bytes: u64,
         last_piece: Bytes,
@@ -279,7 +291,7 @@ fn new_upload_id() -> Result<UploadId, Refusal> {
 
 impl<S: MailService> Drop for Deliveries<S> {
     fn drop(&mut self) {
-        let requests = self.list.iter_mut().filter_map(Delivery::abandonment);
+        let requests = self.list.iter_mut().filter_map(Progress::abandonment);
         abandon(&self.service, requests.collect());
     }
 }
