@@ -13,7 +13,7 @@ With that alone, hundreds of short unmounts still made a node write labels and a
 That left a hole: if a whole older copy of the archive lay under the mount point, it had a label too, and the write counted.
 
 **Second fix, which replaces the look after the write.** A write opens the folder once, checks what it has opened, and writes through that descriptor with `openat` and `renameat`. An unmount can no longer redirect it.
-The folder must have a label or description, this node's last marks, and the last object that this process added. The last is not asked of the very folder (device and inode) to which it was added, where it may have been pruned.
+The folder must have a label or description, this node's last marks, and the last object that this process added within the hour. The last is not asked of the very folder (device and inode) to which it was added, where it may have been pruned.
 
 | option | why not |
 |---|---|
@@ -25,4 +25,4 @@ The folder must have a label or description, this node's last marks, and the las
 
 **Cost.** One small read and three looks for each write. Not timed.
 
-**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`.
+**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`, and `test_archive_mounts`, in which release 0.4.0 writes to the older copy.

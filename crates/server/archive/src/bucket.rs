@@ -252,8 +252,10 @@ impl Bucket {
             Ok(_) => Flaw::Altered,
             Err(damaged) => damaged.flaw,
         };
-        // A listing must not count it.
-        _ = self.delete(name).await;
+        // A listing must not count it. One that seems missing may only have been looked for under the mount point.
+        if flaw != Flaw::Missing {
+            _ = self.delete(name).await;
+        }
         Err(flaw.of(name).into())
     }
 

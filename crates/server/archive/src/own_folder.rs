@@ -3,6 +3,8 @@
 //! An older copy under the mount point has the same label. But it lacks this node's last marks, or the
 //! last object that this process has added.
 
+use std::time::{Duration, Instant};
+
 use serde::de::DeserializeOwned;
 
 use crate::Flaw;
@@ -11,12 +13,16 @@ use crate::completeness::{NodeMarks, lacks_write, marks_object, serial_object};
 use crate::format::{Seal, note};
 use crate::history::Shared;
 
+/// An older object may have been pruned, and a volume that is mounted again must not be refused for that.
+const LAST_OBJECT_COUNTS_FOR: Duration = Duration::from_secs(3600);
+
 #[derive(Clone)]
 pub(crate) struct LastAdded {
     /// The archive's id. After `resume` or `begin --anew`, earlier uploads say nothing.
     archive: Option<u64>,
     folder: FolderId,
     name: String,
+    at: Instant,
 }
 
 impl Shared {
@@ -48,7 +54,8 @@ impl Shared {
 
     fn has_last_object(&self, folder: &OpenFolder) -> bool {
         let archive = self.archive_id();
-        let last = self.last_added.lock().clone();
+        let last =
+            (self.last_added.lock().clone()).filter(|it| it.at.elapsed() < LAST_OBJECT_COUNTS_FOR);
         // In the very folder to which it was added, it may have been pruned or set aside since.
         last.is_none_or(|it| {
             it.archive != archive || it.folder == folder.id || folder.has(&it.name)
@@ -66,6 +73,7 @@ impl FolderCheck for Shared {
             archive: self.archive_id(),
             folder: folder.id,
             name: name.to_owned(),
+            at: Instant::now(),
         });
     }
 }
