@@ -167,7 +167,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Making checks fail](making-checks-fail.md) | Each fix is switched off in turn |
 | [Waits that must stay](waits-that-must-stay.md) | Each could be ended only by a guess |
 | [A second reading of the limits](second-reading-of-the-limits.md) | Some are open bugs, and not impossible |
-| [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, and one was stated too kindly |
+| [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, but one hid a bug |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [The model](model.md) | It runs the product's own rules |

@@ -1,6 +1,6 @@
 # Two limits, checked by a sceptic
 
-A design review held that two known issues were no bugs. Someone who had not written it then tried to refute both, from the code and on the running programs. Both hold, and the second needed a correction.
+A design review held that two known issues were no bugs. Someone who had not written it then tried to refute both, from the code and on the running programs. Both hold at their core. The second also covered a bug, which is fixed.
 
 ## `restore --at` has all of a long change that had only begun
 
@@ -33,9 +33,13 @@ The first half holds. For that node, the run is the same as one in which nothing
 | Trust a peer only for a time after hearing a majority | It still trusts the removed node for that time, and a majority that is out of date renews it |
 | Refuse the removal until every node has heard | The node then stays a full member, which gives it more |
 
-**The second half is true only with one removed node among four or more.** The majority is counted in the list that the node has, and so includes the removed nodes. Two of five are enough, and with a list of three the node does not ask at all.
-A test shows the token of a removed node opening such a node, until one that knows starts. The argument above covers this too: in the run without a removal, those nodes are a majority and must work without etcd.
-`node remove` fails in all these cases. But a node whose disk is later emptied or rolled back forgets even a confirmed removal, and is then in the same position. That case is from reading, and has no test of its own.
-The fault model now says all this.
+**The second half was false in two ways.**
 
-**Tests.** `test_no_client_has_seen_mail_after_a_time_at_which_a_restore_lacks_it`, and `test_members.MissedRemoval`.
+1. **A bug.** A node that knew of only three nodes did not ask at all, "since it would know of a fourth". But one whose disk is emptied knows only the three of its config.
+   On 0.4.0, after a confirmed removal, the removed node's token opened such a node while etcd was down. That exception is deleted: every node waits for etcd or a majority.
+   The cost is that among three nodes too, one that starts alone without etcd takes no other node's token.
+2. **A limit.** The majority is counted in the list that the node has, and so includes removed nodes that still run: one of three, or two of five.
+   A test shows a removed node's token opening such a node, until one that knows starts. The argument above covers this: in the run without a removal, those nodes are a majority and must work without etcd.
+   `node remove` fails until every node has heard, so after its success this needs an old or empty disk as well. The fault model now says so.
+
+**Tests.** `test_no_client_has_seen_mail_after_a_time_at_which_a_restore_lacks_it`, `test_members.MissedRemoval` and `test_members.ForgottenRemoval`.

@@ -315,6 +315,30 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         wait_until(lambda: self.away.id not in linked(self.removed), "the link to end")
 
 
+class ForgottenRemoval(Fleet, ClusterCase):
+    uses_etcd, add = True, Replacement.add
+
+    def test_an_emptied_node_that_knows_only_the_first_three_takes_no_removed_nodes_token(self):
+        emptied, informed, removed = self.start(databases=1, users=1).nodes
+        added = self.add("rack4")
+        self.succeed("node drain", removed.id, "--wait")
+        self.succeed("node remove", removed.id)
+        for it in (emptied, informed, added, self.etcd):
+            it.kill()
+        emptied.replace_disk()
+        emptied.start()
+        wait_until(emptied.answers, "its admin port")
+
+        def opens(node):
+            token = tomllib.loads(Path(node.entry["config"]).read_text())["cluster"]["admin_token"]
+            return emptied.http("GET", "/v1/status", f"Bearer {token}")[0] == 200
+
+        self.assertEqual([opens(emptied), opens(removed)], [True, False])
+        informed.start()
+        wait_until(lambda: opens(informed), "a member's token")
+        self.assertFalse(opens(removed))
+
+
 class Tokens(Fleet, Moves, ClusterCase):
     uses_etcd = True
 

@@ -15,7 +15,6 @@ use crate::wire::{Question, Response};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const CONFIRM_EVERY: Duration = Duration::from_millis(50);
-const MIN_NODES: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct KnownNodes {
@@ -26,9 +25,8 @@ pub(crate) struct KnownNodes {
 /// While the coordinator cannot tell of removals, the peers are asked in turn. Their word ends
 /// links, but is not saved: it lasts as long as this process.
 pub(crate) async fn ask_about_removals(host: Host) {
+    confirm_members(&host).await;
     for turn in 0.. {
-        // Each time, since a node that knew of three may have heard of a fourth.
-        confirm_members(&host).await;
         candor_cluster::sleep_aligned(ASK_EVERY).await;
         if host.0.coordinator.is_reachable() {
             continue;
@@ -65,11 +63,8 @@ async fn confirm_members(host: &Host) {
 
 impl Host {
     /// Until then, it takes no other node's token, and exchanges no mail with any.
-    /// With three nodes none can have been removed, since it would know of a fourth.
     pub fn knows_members(&self) -> bool {
-        self.0.roster.is_admitted()
-            || self.0.has_heard_members.load(Ordering::Relaxed)
-            || self.0.nodes.read().len() <= MIN_NODES
+        self.0.roster.is_admitted() || self.0.has_heard_members.load(Ordering::Relaxed)
     }
 
     /// Returns whether it answered.
