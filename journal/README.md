@@ -88,6 +88,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Several recipients](one-body-for-several.md) | A body for each |
 | [Quarantine](quarantine.md) | The trees are walked when a page is lost |
 | [Late changes](late-changes.md) | They name a commit position, and are confirmed if the mailbox has changed |
+| [Text that was in no part](hidden-text.md) | A stored structure is corrected when it is read |
 | [Folder names](folder-names.md) | Large renames and deletions are never seen half done |
 | [Large folders](large-folders.md) | SELECT ships the UIDs |
 | [\Recent and QRESYNC](recent-and-resync.md) | How both outlast a failover |

@@ -57,6 +57,23 @@ impl Structure {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, BadStructure> {
+        let mut structure = Self::decode_as_stored(bytes)?;
+        structure.root.update();
+        Ok(structure)
+    }
+
+    /// Whether a stored structure lacks parts that a scan of its message would find now. Releases up to
+    /// 0.4.0 read no encoded boundary. The answer is quick for a structure that has none.
+    pub fn needs_another_scan(bytes: &[u8]) -> bool {
+        let ends_the_name =
+            |at: usize| bytes[at.saturating_sub(8)..at].eq_ignore_ascii_case(b"boundary");
+        let is_unread =
+            |it: &Part| it.hides_its_body() && it.content.parameter("boundary*").is_some();
+        memchr::memchr_iter(b'*', bytes).any(ends_the_name)
+            && Self::decode_as_stored(bytes).is_ok_and(|it| it.parts().any(is_unread))
+    }
+
+    fn decode_as_stored(bytes: &[u8]) -> Result<Self, BadStructure> {
         let mut input = after_version(bytes)?;
         let structure = take_message(&mut input, 1).filter(|_| input.is_empty());
         Ok(Self {

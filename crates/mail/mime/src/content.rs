@@ -6,6 +6,7 @@ use crate::parameters::{self, Parameter};
 
 /// RFC 6838 allows no longer type or subtype.
 const MAX_NAME_BYTES: usize = 127;
+const DEFAULT_CHARSET: &str = "us-ascii";
 const MAX_LANGUAGES: usize = 32;
 
 /// What a part's `Content-` fields say, with the defaults filled in. Values are unfolded but not
@@ -123,6 +124,13 @@ impl Content {
         Some(&found.value)
     }
 
+    /// A multipart's, in whichever form it is written.
+    pub(crate) fn boundary(&self) -> Option<Vec<u8>> {
+        let plain = self.parameter("boundary").map(|it| it.to_vec());
+        let encoded = || self.parameter("boundary*").map(|it| parameters::decode(it));
+        plain.or_else(encoded).filter(|_| self.is_type("multipart"))
+    }
+
     pub(crate) fn of(media_type: &'static [u8], subtype: &'static [u8]) -> Self {
         Self {
             media_type: media_type.into(),
@@ -144,29 +152,54 @@ impl Content {
             parameter.name.eq_ignore_ascii_case(b"charset")
                 && parameter.value.len() <= MAX_NAME_BYTES
         };
-        Self {
+        let mut essentials = Self {
             media_type: self.media_type,
             subtype: self.subtype,
             parameters: Vec::from_iter(self.parameters.into_iter().find(is_essential)),
             encoding: self.encoding,
             ..Self::of(b"", b"")
+        };
+        essentials.settle_charset();
+        essentials
+    }
+
+    /// Gives a text a plain `charset`, which is the only form that most mail apps read.
+    pub(crate) fn settle_charset(&mut self) {
+        if !self.is_type("text") {
+            return;
+        }
+        let encoded = self.parameter("charset*").map(|it| parameters::decode(it));
+        let encoded = encoded.filter(|it| (1..=MAX_NAME_BYTES).contains(&it.len()));
+        let value = encoded.map_or(DEFAULT_CHARSET.into(), Bytes::from);
+        let mut parameters = self.parameters.iter_mut();
+        match parameters.find(|it| it.name.eq_ignore_ascii_case(b"charset")) {
+            // Earlier releases stored the default beside an encoded charset.
+            Some(plain) if plain.value == DEFAULT_CHARSET => plain.value = value,
+            Some(_) => {}
+            None => self.parameters.push(Parameter {
+                name: "charset".into(),
+                value,
+            }),
         }
     }
 
-    fn with_default_charset(mut self) -> Self {
-        if self.is_type("text") && self.parameter("charset").is_none() {
-            self.parameters.push(Parameter {
-                name: "charset".into(),
-                value: "us-ascii".into(),
-            });
-        }
-        self
+    /// For a multipart's body that is taken for plain text.
+    pub(crate) fn as_plain_text(&self) -> Self {
+        let mut text = Self {
+            parameters: self.parameters.clone(),
+            encoding: self.encoding.clone(),
+            ..Self::default()
+        };
+        text.settle_charset();
+        text.essentials()
     }
 }
 
 impl Default for Content {
     fn default() -> Self {
-        Self::of(b"text", b"plain").with_default_charset()
+        let mut content = Self::of(b"text", b"plain");
+        content.settle_charset();
+        content
     }
 }
 
@@ -178,13 +211,14 @@ fn name(lexer: &mut Lexer) -> Option<Bytes> {
 
 fn parse_type(value: &[u8]) -> Option<Content> {
     let mut lexer = Lexer::new(value);
-    let content = Content {
+    let mut content = Content {
         media_type: name(&mut lexer).filter(|_| lexer.eat(b'/'))?,
         subtype: name(&mut lexer)?,
         parameters: parameters::parse(lexer),
         ..Content::of(b"", b"")
     };
-    Some(content.with_default_charset())
+    content.settle_charset();
+    Some(content)
 }
 
 fn parse_disposition(value: &[u8]) -> Option<Disposition> {

@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use percent_encoding::percent_decode;
 use serde::{Deserialize, Serialize};
 
 use crate::lexer::Lexer;
@@ -10,6 +11,12 @@ pub(crate) const MAX_PARAMETERS: usize = 128;
 pub struct Parameter {
     pub name: Bytes,
     pub value: Bytes,
+}
+
+/// The bytes that an encoded value stands for, without the charset and the language that it begins with.
+pub(crate) fn decode(value: &[u8]) -> Vec<u8> {
+    let text = value.splitn(3, |&byte| byte == b'\'').nth(2);
+    percent_decode(text.unwrap_or(value)).collect()
 }
 
 /// One `name*3=value`, or `name*3*=value` if it is encoded.

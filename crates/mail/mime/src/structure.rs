@@ -30,7 +30,7 @@ pub struct Part {
 pub enum Inside {
     #[default]
     Nothing,
-    /// Never empty: IMAP can't describe a multipart without parts, so such a one gets an empty part.
+    /// Never empty: IMAP can't describe a multipart without parts, so such a one gets its whole body as one.
     Parts(Vec<Part>),
     /// Of `message/rfc822`, and of `message/global`, which IMAP4rev1 describes as a plain part.
     Message(Box<Structure>),
@@ -122,6 +122,38 @@ impl Structure {
 impl Part {
     pub fn body_bytes(&self) -> u64 {
         self.body.end - self.body.start
+    }
+
+    /// Whether it is a multipart with a body that is in none of its parts, since its boundary was never found.
+    pub(crate) fn hides_its_body(&self) -> bool {
+        let is_empty = |it: &Part| it.header.start == self.body.end && it.inside == Inside::Nothing;
+        let has_no_part =
+            matches!(&self.inside, Inside::Parts(parts) if parts.iter().all(is_empty));
+        has_no_part && !self.body.is_empty()
+    }
+
+    /// The one part of a multipart that would otherwise hide its body.
+    pub(crate) fn body_as_text(&self) -> Part {
+        Part {
+            header: self.body.start..self.body.start,
+            body: self.body.clone(),
+            lines: self.lines,
+            content: self.content.as_plain_text(),
+            inside: Inside::Nothing,
+        }
+    }
+
+    /// Brings a part that an earlier release has stored up to date, as far as that needs none of the message.
+    pub(crate) fn update(&mut self) {
+        self.content.settle_charset();
+        if self.hides_its_body() {
+            self.inside = Inside::Parts(vec![self.body_as_text()]);
+        }
+        match &mut self.inside {
+            Inside::Nothing => {}
+            Inside::Parts(parts) => parts.iter_mut().for_each(Part::update),
+            Inside::Message(message) => message.root.update(),
+        }
     }
 
     fn shift(&mut self, bytes: u64) {

@@ -38,6 +38,7 @@ impl FlatScanner {
             self.0.end_line();
             let end = self.0.position.offset;
             self.0.outline.end_part(end, end);
+            self.0.outline.end_partless(end);
         }
         mem::take(&mut self.0.outline.ended)
     }
@@ -60,6 +61,15 @@ struct Boundary {
     is_of_digest: bool,
 }
 
+/// A multipart that ends like this gets its whole body as one text, as in the tree.
+struct Partless {
+    text: Part,
+    boundary: Option<usize>,
+    is_digest: bool,
+    /// Where its first part begins, once its boundary has come.
+    first_part: Option<u64>,
+}
+
 struct Flat {
     /// Outermost first.
     boundaries: Vec<Boundary>,
@@ -70,6 +80,8 @@ struct Flat {
     /// None in an epilogue.
     current: Option<FlatPart>,
     header: Option<Fields>,
+    /// The innermost multipart, until it is known to have a part.
+    partless: Option<Partless>,
     /// The `message/rfc822` whose message's header is being read.
     enclosing: Option<FlatPart>,
     /// The end of the last boundary's line.
@@ -88,6 +100,7 @@ impl Default for Flat {
             is_length_used: [false; _],
             current: None,
             header: None,
+            partless: None,
             enclosing: None,
             settled: 0,
             ended: Vec::new(),
@@ -112,7 +125,16 @@ impl TakeLines for Flat {
         let text = without_line_ending(text);
         if let Some((index, is_last)) = self.find_boundary(text) {
             let start = line.start.offset;
-            self.end_part(self.settled.max(start - line.previous_ending_bytes), start);
+            let parts_end = self.settled.max(start - line.previous_ending_bytes);
+            self.end_part(parts_end, start);
+            match &mut self.partless {
+                Some(own) if own.boundary != Some(index) => self.end_partless(parts_end),
+                Some(own) if own.first_part.is_none() && is_last => own.boundary = None,
+                Some(own) if own.first_part.is_none() && !own.is_digest => {
+                    own.first_part = Some(end.offset)
+                }
+                _ => self.partless = None,
+            }
             let open = index + usize::from(!is_last);
             for closed in self.boundaries.drain(open..).rev() {
                 match closed.shadowed {
@@ -189,8 +211,20 @@ impl Flat {
         let is_multipart = content.is_type("multipart");
         let is_message = (content.is("message", "rfc822") || content.is("message", "global"))
             && !(self.spares_encoded_messages && content.is_encoded_message());
-        if is_multipart && let Some(text) = content.parameter("boundary") {
-            self.open_boundary(text, content.is("multipart", "digest"));
+        let (boundary, is_digest) = (content.boundary(), content.is("multipart", "digest"));
+        if is_multipart {
+            self.partless = Some(Partless {
+                text: Part {
+                    content: content.as_plain_text(),
+                    ..empty_part(end)
+                },
+                boundary: boundary.as_ref().map(|_| self.boundaries.len()),
+                is_digest,
+                first_part: None,
+            });
+        }
+        if let Some(text) = boundary {
+            self.open_boundary(&text, is_digest);
         }
         flat.holds_parts = is_multipart || is_message;
         flat.part.content = content;
@@ -217,6 +251,23 @@ impl Flat {
                 false => start..end,
             };
             self.ended.push(flat);
+        }
+    }
+
+    fn end_partless(&mut self, end: u64) {
+        if let Some(Partless {
+            mut text,
+            first_part,
+            ..
+        }) = self.partless.take()
+            && first_part.is_none_or(|start| start >= end)
+            && text.body.start < end
+        {
+            text.body.end = end;
+            self.ended.push(FlatPart {
+                part: text,
+                holds_parts: false,
+            });
         }
     }
 }

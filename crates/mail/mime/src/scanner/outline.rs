@@ -166,9 +166,8 @@ impl Outline {
         }
         let parent = self.open.last().map(|parent| &parent.part.content);
         let mut content = content.parse(parent.is_some_and(|it| it.is("multipart", "digest")));
-        let mut boundary = (content.parameter("boundary"))
-            .filter(|_| content.is_type("multipart"))
-            .map(|text| text[..text.len().min(MAX_BOUNDARY_BYTES)].to_vec());
+        let mut boundary =
+            (content.boundary()).map(|text| text[..text.len().min(MAX_BOUNDARY_BYTES)].to_vec());
         let mut is_message = content.is("message", "rfc822") || content.is("message", "global");
 
         let depth = self.open.len() + 1;
@@ -249,11 +248,14 @@ impl Outline {
         open.part.header = open.part.header.start.min(body_start)..body_start;
         open.part.body = body_start..end.offset;
         open.part.lines = end.lines.saturating_sub(open.lines_before_body);
-        if let Inside::Parts(parts) = &mut open.part.inside
-            && parts.is_empty()
-        {
-            parts.push(empty_part(end.offset));
-            self.room -= MAX_FRAME_BYTES + encoded_bytes(&parts[0].content);
+        let only_part = match &open.part.inside {
+            _ if open.part.hides_its_body() => Some(open.part.body_as_text()),
+            Inside::Parts(parts) if parts.is_empty() => Some(empty_part(end.offset)),
+            _ => None,
+        };
+        if let Some(part) = only_part {
+            self.room -= MAX_FRAME_BYTES + encoded_bytes(&part.content);
+            open.part.inside = Inside::Parts(vec![part]);
         }
         (open.part, open.envelope)
     }

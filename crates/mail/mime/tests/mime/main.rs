@@ -1,5 +1,6 @@
 mod dates;
 mod dovecot;
+mod hidden_text;
 mod limits;
 mod properties;
 mod text;

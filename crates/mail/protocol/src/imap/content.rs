@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use candor_mail::{Answer, FolderId, Message, Operation, PIECE_BYTES, Packed, Query, Refusal, Uid};
-use candor_mime::{BadStructure, Envelope, Structure};
+use candor_mime::{BadStructure, Envelope, Scanner, Structure};
 
 use super::outcome::Failure;
 use super::read_ahead::ReadAhead;
@@ -21,7 +21,35 @@ pub fn structure_of(message: &Message) -> Result<Structure, Failure> {
     Structure::decode(&message.structure).map_err(|error| unreadable(message, error))
 }
 
-/// Likewise, and much quicker.
+/// Call it before [`structure_of`] if the message's parts are wanted. If the release that stored the
+/// structure missed some of them, this reads the whole message, and gives the row a new structure.
+pub async fn find_missed_parts(
+    user: &User<impl MailService>,
+    folder: FolderId,
+    message: &mut Message,
+) -> Result<(), Failure> {
+    if !Structure::needs_another_scan(&message.structure) {
+        return Ok(());
+    }
+    let scan = async {
+        let mut content = Content::new(user, folder, &mut message.clone());
+        let (mut scanner, mut unread) = (Scanner::new(), 0..message.bytes);
+        while let Some(bytes) = content.next(&mut unread, PIECE_BYTES).await? {
+            scanner.feed(&bytes);
+            pace::spend(bytes.len()).await;
+        }
+        Ok(scanner.finish().encode())
+    };
+    match Box::pin(scan).await {
+        Ok(structure) => message.structure = structure,
+        // It has been expunged, which each command deals with in its own way.
+        Err(Failure::Refused(Refusal::NoSuchMessage)) => {}
+        Err(failure) => return Err(failure),
+    }
+    Ok(())
+}
+
+/// Like [`structure_of`], and much quicker.
 pub fn envelope_of(message: &Message) -> Result<Envelope, Failure> {
     Envelope::decode(&message.structure).map_err(|error| unreadable(message, error))
 }

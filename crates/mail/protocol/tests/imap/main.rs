@@ -10,6 +10,7 @@ mod extensions;
 mod failures;
 mod fetch;
 mod folders;
+mod hidden_text;
 mod hierarchy;
 mod idle;
 mod limits;

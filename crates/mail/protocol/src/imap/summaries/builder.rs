@@ -15,7 +15,7 @@ use super::{Packing, Recipe, ask, ask_without_news, column, grams, kind_of};
 use crate::MailService;
 use crate::contained::contain_waiting;
 use crate::imap::Settings;
-use crate::imap::content::Content;
+use crate::imap::content::{Content, find_missed_parts};
 use crate::imap::outcome::Failure;
 use crate::imap::per_account::PerAccount;
 use crate::imap::search_budget::Pace;
@@ -158,6 +158,7 @@ impl<S: MailService, R: Recipe> Builder<S, R> {
             // No turn is held while the store is waited for, so the account's searches never wait for that.
             let mut pace = self.pace().await?;
             for mut message in messages {
+                (pace.wait_for(find_missed_parts(user, *folder, &mut message))).await?;
                 let mut content = Content::new(user, *folder, &mut message);
                 let cell = recipe.cell(&message, &mut content, &mut pace).await?;
                 bytes += cell.as_ref().map_or(0, Vec::len);

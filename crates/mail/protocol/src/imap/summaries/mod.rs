@@ -28,7 +28,7 @@ use crate::{MailService, Transport};
 pub use builder::{Builders, Wish};
 
 /// Raise it with any change to what a recipe makes, or to how mail is decoded and folded.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 #[derive(Clone, Copy)]
 pub enum Packing {

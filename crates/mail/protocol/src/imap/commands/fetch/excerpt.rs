@@ -23,10 +23,12 @@ const MAX_HELD_FIELD_BYTES: usize = 128 * 1024;
 const FIELDS_PER_CHARGE: usize = 64;
 
 pub fn needs_structure(excerpt: &Excerpt) -> bool {
-    excerpt.label.is_binary()
-        || excerpt.label == Label::Preview
-        || !excerpt.section.path.is_empty()
-        || excerpt.section.text != SectionText::Whole
+    needs_parts(excerpt) || excerpt.section.text != SectionText::Whole
+}
+
+/// Whether it needs more of the structure than where the message's header ends.
+pub fn needs_parts(excerpt: &Excerpt) -> bool {
+    excerpt.label.is_binary() || excerpt.label == Label::Preview || !excerpt.section.path.is_empty()
 }
 
 /// How much of the start of the message to ask for along with its row.

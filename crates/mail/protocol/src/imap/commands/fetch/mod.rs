@@ -11,7 +11,7 @@ use candor_mime::Structure;
 
 use super::resync;
 use crate::contained::contain_waiting;
-use crate::imap::content::{Content, envelope_of, structure_of};
+use crate::imap::content::{Content, envelope_of, find_missed_parts, structure_of};
 use crate::imap::enabled::Enabled;
 use crate::imap::further_items::{FurtherItems, WantedItems};
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -147,6 +147,13 @@ async fn answer_rows(
     let marks_seen =
         !selection.view.is_read_only && command.excerpts.iter().any(|excerpt| excerpt.marks_seen);
     while let Some(mut messages) = rows.next(selection).await? {
+        if column.is_none() && command.excerpts.iter().any(excerpt::needs_parts)
+            || shows_parts(command)
+        {
+            for message in &mut messages {
+                find_missed_parts(selection.user, selection.view.folder(), message).await?;
+            }
+        }
         if command.excerpts.iter().any(|it| it.label.is_binary()) {
             let dropped = binary::drop_undecodable(&mut messages, &command.excerpts);
             tally.has_undecodable |= Box::pin(dropped).await?;

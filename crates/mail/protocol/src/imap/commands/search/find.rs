@@ -7,7 +7,7 @@ use super::bounds::{Bounds, Known, Marks};
 use super::narrow::{Narrowing, is_changeable};
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
-use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
+use crate::imap::content::{Content, LIKELY_HEADER_BYTES, find_missed_parts, structure_of};
 use crate::imap::further_items::{FurtherItems, WantedItems};
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
@@ -228,6 +228,14 @@ async fn read(
 ) -> Result<Option<Text>, Failure> {
     if depth == Depth::Row {
         return Ok(None);
+    }
+    if depth == Depth::Body {
+        (pace.wait_for(find_missed_parts(
+            selection.user,
+            selection.view.folder(),
+            message,
+        )))
+        .await?;
     }
     let structure = structure_of(message)?;
     let mut content = Content::new(selection.user, selection.view.folder(), message);
