@@ -6,9 +6,6 @@ use std::process::ExitCode;
 use candor_sim::growth::GROWTH;
 use clap::Parser;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Parser)]
 struct Options {
     #[arg(long, default_value_t = 0)]

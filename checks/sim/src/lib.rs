@@ -12,3 +12,8 @@ mod totals;
 
 pub use runner::{Failure, Simulation};
 pub use totals::{Paths, Totals};
+
+/// For every test and example. The system's allocator is slow with buffers that are aligned for
+/// direct I/O.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

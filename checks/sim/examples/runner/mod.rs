@@ -8,10 +8,6 @@ use candor_sim::{Paths, Simulation, Totals};
 use candor_store::sabotage::Sabotage;
 use clap::Parser;
 
-/// The system's allocator is slow with buffers that are aligned for direct I/O.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const PROGRESS_EVERY: u64 = 2_000;
 
 #[derive(Parser)]
