@@ -133,6 +133,7 @@ class LyingDisks(Watching, LyingCase):
         liar.fault("lose-cache")
         liar.fault("drop-page-cache")
         liar.set_repair(scrub_mib_per_second=64, scrub_every_seconds=1)
+        liar.await_faults()
 
         def is_marked():
             return self.browser.text(f"[data-node='{liar.id}']").split()[-1] in ("repairing", "lying")

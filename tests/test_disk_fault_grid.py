@@ -6,6 +6,7 @@ At the last two moments a copy is on its way from the first disk: to the new one
 
 import itertools
 
+from harness import proofs
 from harness.node_disks import NodeDisksCase, point
 from harness.system import wait_until
 
@@ -39,14 +40,24 @@ class Grid(NodeDisksCase):
             self.node.kill()
         elif moment != "running":
             # This holds the copy on its way until the fault is there.
-            for disk in disks.values():
-                disk.lie("hang_sync", "arriving/*")
+            with proofs.any_of():
+                for disk in disks.values():
+                    disk.lie("hang_sync", "arriving/*")
             self.order(*(("add", 3) if moment == "filling" else ("retire", 1)))
             wait_until(lambda: any(it.count("hang_sync") for it in disks.values()), self.describe)
-        for lie in FAULTS[fault]:
-            disks[victim].lie(*lie)
+        # The first error may end all use of the disk.
+        with proofs.any_of():
+            for lie in FAULTS[fault]:
+                disks[victim].lie(*lie)
         if fault == "unmounted":
             bare = self.unmount("" if victim == 1 else f"disk{victim}")
+
+        def has_struck() -> bool:
+            return fault == "unmounted" or any(disks[victim].count(name) for name, _ in FAULTS[fault])
+
+        if (victim, moment) == (1, "retiring"):
+            # Or the copy may have left before the fault meets it.
+            wait_until(has_struck, self.describe)
         for disk in disks.values():
             disk.heal("hang_sync")
         if moment == "start":
@@ -61,7 +72,7 @@ class Grid(NodeDisksCase):
             if fault == "lying":
                 for database in stuck:
                     self.cluster.command("verify", database)
-            return not stuck and all(it["state"] == "healthy" for it in copies)
+            return has_struck() and not stuck and all(it["state"] == "healthy" for it in copies)
 
         wait_until(has_recovered, self.describe, 180, pause=0.3)
         self.await_mail()

@@ -2,6 +2,7 @@
 
 import time
 
+from harness import proofs
 from harness.fuse import COPIES, ERRORS
 from harness.history import TRY_AGAIN, Save
 from harness.mounted import MountedCase
@@ -18,8 +19,9 @@ class OneDisk(MountedCase):
         self.load.excuse(self.victim)
         # So that the harness asks the others for the status.
         self.victim.up = False
-        for fault in faults:
-            self.lie(fault, files)
+        with proofs.any_of():
+            for fault in faults:
+                self.lie(fault, files)
         if and_wrap_log:
             self.wrap_log(self.others)
         self.disk.await_count(faults[0])
@@ -94,8 +96,9 @@ class SeveralDisks(MountedCase):
         """Lasts until clients get "try again". Returns the mail that was sent and saved in it."""
         self.load.excuse(*self.cluster.nodes)
         self.note(f"{fault} on the disks of nodes {[node.id for node in nodes]}")
-        for node in nodes:
-            self.disks[node].lie(fault)
+        with proofs.any_of():
+            for node in nodes:
+                self.disks[node].lie(fault)
         since = time.monotonic()
 
         def refused():

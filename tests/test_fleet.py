@@ -163,6 +163,7 @@ class Refusals(Fleet, ClusterCase):
         self.succeed("node drain", 3)
         self.assert_refused("3 racks", "POST", "/v1/nodes/4/drain")
         wait_until(lambda: len(self.fleet()["moves"]) == 2, "the moves")
+        self.cluster.node(4).await_faults()
         self.assertIn("is moving from node 3 to node 4", self.succeed("fleet"))
         self.succeed("node drain", 3, "--cancel")
         wait_until(lambda: not self.fleet()["moves"], "the moves to end")

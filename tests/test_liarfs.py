@@ -10,6 +10,7 @@ import sys
 import threading
 from pathlib import Path
 
+from harness import proofs
 from harness.block import IMAGE, BlockDisk, own_mounts, run
 from harness.case import ClusterCase
 from harness.disk import PAGE_BYTES
@@ -26,6 +27,8 @@ class LiarFs(ClusterCase):
         self.root = self.folder / "mounted"
         self.disk = Disk(self.root, self.folder / "backing", self.folder / "disk.log")
         self.addCleanup(self.disk.close)
+        # These tests look at what each fault does to the files.
+        self.addCleanup(proofs.forget_all)
         for name in ("a", "b"):
             self.fill(name, OLD)
         self.sync("")
@@ -186,7 +189,9 @@ class BlockDevice:
 
     def test_power_loss_takes_only_what_was_not_flushed(self):
         self.fill("log", NEW, os.O_DSYNC)
-        self.disk.lie("hang_sync")
+        # It only keeps a flush from coming in between.
+        with proofs.waived():
+            self.disk.lie("hang_sync")
         self.fill("pages", NEW, 0)
         self.disk.power_off("none")
         self.disk.heal()

@@ -54,6 +54,7 @@ class UnderLoad(Moves, FaultCase):
         joining.fault("rates", rates={"drop": 1.0}, files=["pages"])
         self.begin(leaving, joining)
         wait_until(lambda: self.has_files(joining), "the new copy")
+        joining.await_faults()
 
     def test_every_copy_moves_and_no_client_notices(self):
         # More than the log holds, so that the new copies are seeded.
@@ -182,4 +183,5 @@ class Refusals(Moves, ClusterCase):
         free.fault("rates", rates={"drop": 1.0}, files=["pages"])
         for _ in range(2):
             self.begin(node, free)
+        free.await_faults()
         assert_refused("is moving to", "POST", {"from": two, "to": free.id})

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness import mail
+from harness import mail, proofs
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.fuse import Disks
@@ -63,8 +63,9 @@ class Power(Blackouts, MountedCase):
             files = f"db{self.led}/{name}"
             self.load.excuse(*self.cluster.nodes)
             before = {disk: disk.count("hang_sync", files) for disk in self.disks}
-            for disk in self.disks:
-                disk.lie("hang_sync", files)
+            with proofs.any_of():
+                for disk in self.disks:
+                    disk.lie("hang_sync", files)
             threading.Thread(target=checkpoint, args=(self.victim,), daemon=True).start()
             held = lambda: any(disk.count("hang_sync", files) > n for disk, n in before.items())
             wait_until(held, f"a sync of {files}")

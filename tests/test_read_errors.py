@@ -2,7 +2,7 @@
 
 import time
 
-from harness import mail
+from harness import mail, proofs
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.fuse import Disks
@@ -49,8 +49,9 @@ class AfterARestart(ClusterCase):
         self.assert_mail_is_kept()
 
     def test_the_only_holder_is_waited_for_while_its_errors_last(self):
-        self.disk.lie("read_error", "db0/root")
-        self.disk.lie("read_error", "db0/log")
+        with proofs.any_of():
+            self.disk.lie("read_error", "db0/root")
+            self.disk.lie("read_error", "db0/log")
         for node in self.cluster.nodes:
             node.start()
         database = lambda: self.behind.status()["databases"][0]

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from harness import mail
+from harness import mail, proofs
 from harness.case import ClusterCase, FaultCase
 from harness.cluster import CANDOR, address, candor
 from harness.history import OK
@@ -89,7 +89,9 @@ class Rolling(Steps, FaultCase):
     def roll(self, nodes, build, number=signal.SIGTERM):
         liar = self.cluster.nodes[0]
         for node in nodes:
-            liar.fault("rates", rates={"drop": 0.05}, files=["pages"])
+            # One round may pass without a lie. The test counts those of all rounds.
+            with proofs.waived():
+                liar.fault("rates", rates={"drop": 0.05}, files=["pages"])
             self.cluster.checkpoint()
             self.lies += liar.ledger()["effective"]["drop"]
             self.await_safe_to_stop(node)

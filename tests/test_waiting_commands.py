@@ -19,6 +19,7 @@ class Restart(NodeDisksCase):
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         wait_until(output.read_text, "the order to be taken")
+        in_parallel(Node.await_faults, self.cluster.nodes)
         for node in self.cluster.nodes:
             node.signal(signal.SIGKILL)
         for disk in self.mounted:

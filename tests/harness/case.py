@@ -9,7 +9,7 @@ import warnings
 from collections import Counter
 from pathlib import Path
 
-from . import checker, history, small_disks
+from . import checker, history, proofs, small_disks
 from .cluster import Cluster
 from .etcd import Etcd
 from .load import Load
@@ -27,6 +27,8 @@ class ClusterCase(unittest.TestCase):
         # Connections end with the cluster.
         warnings.simplefilter("ignore", ResourceWarning)
         self.folder = Path(os.environ.get("CANDOR_TEST_DIR") or tempfile.mkdtemp(prefix="candor-"))
+        proofs.forget_all()
+        self.addCleanup(proofs.assert_all_struck)
         self.addCleanup(self.keep_only_logs)
 
     def keep_only_logs(self):

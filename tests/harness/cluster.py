@@ -1,5 +1,6 @@
 """Starts `candor dev`, talks to its admin API, and does harm to its nodes."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -9,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from . import proofs
 from .imap import Imap
 from .lmtp import Lmtp
 from .system import ProcessId, claim_ports, is_running, process_state, wait_until
@@ -84,7 +86,22 @@ class Node:
         return sum(copy[counter] for copy in self.copies().values())
 
     def fault(self, action, **fields):
+        if faults := proofs.faults_ordered_by(action, fields):
+            proofs.note(self, f"{action} {fields} on node {self.id}", faults, self.faults_struck())
         self.admin("POST", "/v1/faults", {"action": action, **fields})
+
+    def faults_struck(self):
+        return self.admin("GET", "/v1/faults")["effective"]
+
+    def prove_faults(self):
+        """Before the node stops, since its ledger ends with it."""
+        if proofs.is_awaited(self) and process_state(self.pid)[0] != "T":
+            with contextlib.suppress(OSError):
+                proofs.settle(self, self.faults_struck())
+
+    def await_faults(self):
+        """Until each fault that was ordered for this node has struck."""
+        wait_until(lambda: self.prove_faults() or not proofs.is_awaited(self), f"the faults of node {self.id} to strike")
 
     def ledger(self):
         """What the faulty block layer did, and what of it is still wrong on the disk."""
@@ -105,6 +122,7 @@ class Node:
 
     def signal(self, number):
         assert is_running(self.pid), f"node {self.id} died by itself"
+        self.prove_faults()
         self.signalled_at = time.monotonic()
         os.kill(self.pid, number)
 
@@ -190,6 +208,8 @@ class Cluster:
         return seconds
 
     def stop(self, number=signal.SIGTERM):
+        for node in self.nodes:
+            node.prove_faults()
         self.process.send_signal(number)
         return self.process.wait(30)
 

@@ -1,9 +1,10 @@
 """Reads and spoils a copy's files from outside, behind the back of its node."""
 
+import contextlib
 import hashlib
 import os
 
-from .system import in_parallel
+from .system import in_parallel, wait_until
 
 BLOCK_BYTES = 4096
 PAGE_BYTES = 16384
@@ -59,16 +60,58 @@ class Pages(File):
 
 
 def spoil_pages(nodes, database, images):
-    """Puts wrong images on several disks, and leaves the right ones in no node's memory.
+    """Puts wrong images on several disks, leaves the right ones in no node's memory, and proves it.
 
-    The caches are emptied one after another. If that were done only afterwards, the first node
-    could notice the damage, and repair it from the cache of the last.
+    The nodes keep running, so one may read or write a page while this is under way. Damage that is
+    undone in that way is done again.
     """
+    is_change = any(Pages(node, database).unlike(images) for node in nodes)
+    assert is_change or not images, f"pages {sorted(images)} have these images already"
+    [copies] = (each["copies"] for each in nodes[0].status()["databases"] if each["id"] == database)
+    is_everywhere = {copy["node"] for copy in copies} <= {node.id for node in nodes}
+
+    def counted(*counters):
+        copies = [node.copies().get(database, {}) for node in nodes]
+        return [sum(copy.get(counter, 0) for counter in counters) for copy in copies]
+
+    def put():
+        for node in nodes:
+            node.fault("drop-page-cache")
+        in_parallel(lambda node: Pages(node, database).put(images), nodes)
+        for node in nodes:
+            node.fault("drop-page-cache")
+
+    def is_lost_everywhere():
+        """A page that the log or the archive has given back was lost too."""
+        repaired, rebuilt = counted("pages_repaired"), counted("from_log", "from_archive")
+        put()
+        is_intact = not any(Pages(node, database).unlike(images) for node in nodes)
+        return is_intact and counted("pages_repaired") == repaired or counted("from_log", "from_archive") != rebuilt
+
+    def has_struck_each():
+        """Each copy has some of the damage, or has found it."""
+        before = counted("pages_detected")
+        put()
+        is_left = [len(Pages(node, database).unlike(images)) < len(images) for node in nodes]
+        return all(left or now > then for left, now, then in zip(is_left, counted("pages_detected"), before))
+
+    what = f"the damage to pages {sorted(images)[:9]} to take effect"
+    if is_everywhere:
+        with without_patches(nodes):
+            wait_until(is_lost_everywhere, what)
+    elif images:
+        wait_until(has_struck_each, what)
+
+
+@contextlib.contextmanager
+def without_patches(nodes):
+    """So that a copy which is not spoiled yet cannot repair one that is."""
+    settings = [node.admin("GET", "/v1/repair") for node in nodes]
     for node in nodes:
-        node.fault("drop-page-cache")
-    in_parallel(lambda node: Pages(node, database).put(images), nodes)
-    for node in nodes:
-        node.fault("drop-page-cache")
+        node.set_repair(exact_patches=False, newer_patches=False)
+    yield
+    for node, before in zip(nodes, settings):
+        node.set_repair(exact_patches=before["exact_patches"], newer_patches=before["newer_patches"])
 
 
 def holding(snapshot, messages):

@@ -25,6 +25,7 @@ import time
 from fnmatch import fnmatch
 from pathlib import Path
 
+from . import proofs
 from .system import is_running, wait_until
 
 LIARFS = os.environ.get("LIARFS") or str(Path(__file__).parents[2] / "target/release/liarfs")
@@ -72,6 +73,10 @@ class Disk:
             with connection.makefile() as lines:
                 answer = json.loads(lines.readline())
         assert "error" not in answer, f"{verb} {fields}: {answer['error']}"
+        counts = {fault: sum(by_file.values()) for fault, by_file in answer["ledger"].items()}
+        proofs.settle(self, counts)
+        if verb == "lie":
+            proofs.note(self, f"{fields} on {self.mount_point}", [fields["fault"]], counts)
         return answer["ledger"]
 
     def lie(self, fault, files="*", rate=1.0, **options):
@@ -163,7 +168,9 @@ class Disks:
         disks = [self[node] for node in nodes]
         before = sum(disk.count("power_loss") for disk in disks)
         for disk in disks:
-            disk.lie("hang_sync")
+            # An idle node has no sync to hold up.
+            with proofs.waived():
+                disk.lie("hang_sync")
         time.sleep(stall_seconds)
         living = [node for node in nodes if node.up or is_running(node.pid)]
         for node in living:
