@@ -16,7 +16,7 @@ from unittest import mock
 from harness.system import is_running, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "scripts"))
-from suite import classes, cli, memory_disk, times  # noqa: E402
+from suite import changes, classes, cli, memory_disk, times  # noqa: E402
 from suite.jobs import ROOT, Job, Kind, Usage  # noqa: E402
 from suite.plan import Plan  # noqa: E402
 from suite.schedule import Limits, Schedule, Spare  # noqa: E402
@@ -122,6 +122,11 @@ class Planning(unittest.TestCase):
         for usage, kind in kinds.items():
             self.assertIs(classes.class_of("test_imap.Imap.test_it", "", usage), kind)
 
+    def test_a_record_gives_an_unlisted_test_its_class(self):
+        for usage, kind in ((Usage(9, 9, 9), Kind.LIGHT), (Usage(9, 9, 9000), Kind.DISK)):
+            self.assertIs(classes.class_of("test_unlisted.Case.test_it", "", usage), kind)
+            self.assertIs(classes.class_of("test_unlisted.Case.test_it", MODULE_WITH_A_FAILOVER, usage), Kind.TIMED)
+
     def test_the_failover_amid_large_messages_runs_alone(self):
         name = "test_failover.WithEtcd.test_large_messages_in_flight_at_a_kill_arrive_whole"
         self.assertIs(Plan().black_box_test(name, is_built=True).kind, Kind.ALONE)
@@ -143,6 +148,19 @@ class Planning(unittest.TestCase):
             self.assertIn("test_imap.Case.test_it", [test.name for test in tests])
             needed = {need for each in steps + tests for need in each.needs}
             self.assertLessEqual(needed, {step.name for step in steps})
+
+
+class Changes(unittest.TestCase):
+    def test_a_changed_method_counts_alone_and_a_changed_helper_for_its_whole_module(self):
+        calm, kill, new = names = [f"test_it.Case.test_{name}" for name in ("calm", "kill", "new")]
+        for now, wanted in (
+            (f"import os  # A comment.{MODULE_WITH_A_FAILOVER}", []),
+            (MODULE_WITH_A_FAILOVER.replace("node.kill", "node.pause"), [kill]),
+            (f"{MODULE_WITH_A_FAILOVER}    def test_new(self): pass", [new]),
+            (f"{MODULE_WITH_A_FAILOVER}    def setUp(self): pass", [calm, kill, new]),
+        ):
+            self.assertEqual(changes.changed_among(names, MODULE_WITH_A_FAILOVER, now), wanted, now)
+        self.assertEqual(changes.changed_among(names, "", MODULE_WITH_A_FAILOVER), names)
 
 
 class Running(unittest.TestCase):
@@ -229,6 +247,13 @@ class Running(unittest.TestCase):
         sequence = (self.folder / "seq").read_text()
         self.assertRegex(sequence, r"^\d+$")
         wait_until(lambda: sequence not in images(), "the loop device to be freed")
+
+    def test_a_whole_run_drops_the_record_of_a_test_that_is_gone_and_keeps_that_of_one_that_failed(self):
+        record = self.folder / "times.tsv"
+        times.write(record, dict.fromkeys(["gone", "failing"], Usage(1, 2, 3, 4)))
+        self.run_jobs(self.shell("failing", "false"), self.shell("new", "true"), record_to=record, is_whole=True)
+        self.assertEqual(times.read(record).keys(), {"failing", "new"})
+        self.assertEqual(times.read(record)["failing"], Usage(1, 2, 3, 4))
 
     def test_a_record_has_the_work_of_orphans_and_keeps_other_tests(self):
         record = self.folder / "times.tsv"

@@ -42,6 +42,7 @@ def class_of(name: str, source: str, recorded: Usage | None) -> Kind:
             return Kind.DISK
         if recorded.mb_per_second > MOST_LIGHT_MB_PER_SECOND or recorded.cores > MOST_LIGHT_CORES:
             return Kind.UNCLASSED
+        return Kind.LIGHT
     return kind
 
 

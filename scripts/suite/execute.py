@@ -13,10 +13,12 @@ from pathlib import Path
 
 from . import supervise
 from .jobs import Job, Result, Usage
-from .machine import Gauge, meminfo_mb
-from .schedule import WITH_TIME_LIMITS, Schedule, Spare
+from .machine import Chronicle, Gauge
+from .schedule import WITH_TIME_LIMITS, Schedule
 
 POLL_SECONDS = 0.05
+# After this long, a job's use of the machine shows on the gauge.
+STARTING_SECONDS = 2
 OUTPUT, ERRORS = "figures.log", "test.log"
 BYTES_PER_BLOCK = 512
 CARGO_TOTALS = re.compile(r"^test result: \w+\. (\d+) passed; (\d+) failed;", re.MULTILINE)
@@ -66,14 +68,17 @@ class Running:
         return Result(self.job, passed, self.began - self.run_began, usage, self.folder, good, bad)
 
 
-def execute(schedule: Schedule, root: Path, stopping: threading.Event) -> Iterator[Result]:
+def execute(schedule: Schedule, root: Path, stopping: threading.Event, chronicle: Chronicle) -> Iterator[Result]:
     """Yields each result while its logs are there. Only those of failed jobs stay."""
-    began, gauge = time.monotonic(), Gauge()
+    began, gauge = chronicle.began, Gauge()
     running: list[Running] = []
-    spare = Spare(cores=0, memory_mb=meminfo_mb("MemAvailable"))
     try:
         while not stopping.is_set():
-            spare = gauge.look() or spare
+            chronicle.note()
+            spare = gauge.look()
+            for process in running:
+                if time.monotonic() - process.began < STARTING_SECONDS:
+                    spare = spare.without(process.job)
             while job := schedule.take(spare):
                 running.append(Running(job, root, began))
                 spare = spare.without(job)

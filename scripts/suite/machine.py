@@ -2,12 +2,16 @@
 
 import contextlib
 import os
+import statistics
 import time
+from collections import deque
+from dataclasses import dataclass
 from pathlib import Path
 
 from .schedule import Spare
 
 LOOK_SECONDS = 0.3
+LOOKS_REMEMBERED = 7
 # A container's limit, under each version of control groups.
 MEMORY_LIMITS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
 
@@ -38,6 +42,8 @@ class Gauge:
         self.names = {f"cpu{number}" for number in os.sched_getaffinity(0)}
         self.looked_at = time.monotonic()
         self.before = self.read()
+        self.spare_cores: deque[float] = deque(maxlen=LOOKS_REMEMBERED)
+        self.spare = Spare(cores=0, memory_mb=meminfo_mb("MemAvailable"))
 
     def read(self) -> tuple[int, int]:
         """The ticks that our cores have had to spare, and all their ticks."""
@@ -47,11 +53,39 @@ class Gauge:
         spare = nice + idle + iowait
         return spare, spare + user + system + sum(others)
 
-    def look(self) -> Spare | None:
-        """Since the last reading. None while the next is not due, since a new job takes time to show."""
-        if time.monotonic() - self.looked_at < LOOK_SECONDS:
-            return None
-        now = self.read()
-        share = (now[0] - self.before[0]) / max(1, now[1] - self.before[1])
-        self.before, self.looked_at = now, time.monotonic()
-        return Spare(share * len(self.names), meminfo_mb("MemAvailable"))
+    def look(self) -> Spare:
+        """A short lull does not count as spare time, and a short rush does count against it."""
+        if time.monotonic() - self.looked_at >= LOOK_SECONDS:
+            now = self.read()
+            cores = len(self.names) * (now[0] - self.before[0]) / max(1, now[1] - self.before[1])
+            self.before, self.looked_at = now, time.monotonic()
+            self.spare_cores.append(cores)
+            self.spare = Spare(min(cores, statistics.mean(self.spare_cores)), meminfo_mb("MemAvailable"))
+        return self.spare
+
+
+@dataclass(frozen=True)
+class Moment:
+    """The whole machine, since the start of the run."""
+
+    seconds: float
+    busy_core_seconds: float
+    niced_core_seconds: float
+    free_memory_mb: float
+
+
+class Chronicle:
+    """Notes how busy the machine is, for the report."""
+
+    def __init__(self) -> None:
+        self.began = time.monotonic()
+        self.moments = [self.now()]
+
+    def now(self) -> Moment:
+        ticks = Path("/proc/stat").read_text().split()[1:9]
+        user, nice, system, _idle, _iowait, *others = (int(each) / os.sysconf("SC_CLK_TCK") for each in ticks)
+        return Moment(time.monotonic() - self.began, user + system + sum(others), nice, meminfo_mb("MemAvailable"))
+
+    def note(self) -> None:
+        if time.monotonic() - self.began >= self.moments[-1].seconds + 1:
+            self.moments.append(self.now())

@@ -1,14 +1,17 @@
 """What the runner prints."""
 
 import re
+import statistics
 from collections.abc import Callable, Sequence
 
 from .execute import ERRORS, OUTPUT, read_log
 from .jobs import Kind, Result
+from .machine import Moment
 
 LOG_TAIL_LINES = 40
 LINE_CHARACTERS = 400
 TOP_JOBS = 8
+SPAN_SECONDS = 60
 # A shorter run needs no tuning.
 LEAST_JOBS_TO_RANK = 40
 CAUSE_LINES = 12
@@ -55,15 +58,40 @@ def where_the_time_went(results: Sequence[Result]) -> str:
     lines.append(row(results, "all"))
 
     tests = [result for result in results if result.job.kind is not Kind.STEP]
-    beside_timed = [result for result in tests if result.job.kind in (Kind.LIGHT, Kind.TIMED)]
+    on_disk = [result for result in tests if not result.job.is_in_memory]
     rankings: list[tuple[str, list[Result], Callable[[Result], float]]] = [
         ("The longest", tests, lambda result: result.usage.seconds),
-        ("The fastest writers among light and timed tests", beside_timed, lambda result: result.usage.mb_per_second),
+        ("The most processor time", tests, lambda result: result.usage.cpu_seconds),
+        ("The most memory", tests, lambda result: result.usage.memory_mb),
+        ("The last to end", tests, ended_seconds),
+        ("The fastest writers on the shared disk", on_disk, lambda result: result.usage.mb_per_second),
     ]
     for title, group, key in rankings:
         if len(group) >= LEAST_JOBS_TO_RANK:
             top = sorted(group, key=key, reverse=True)[:TOP_JOBS]
             lines += [f"{title}:", *(row([result], f"{result.job.kind.value} {result.job.name}") for result in top)]
+    return "\n".join(lines)
+
+
+def minute_by_minute(results: Sequence[Result], moments: Sequence[Moment], cores: int) -> str:
+    """How full the machine was. Idle cores mean that the schedule or a long tail is the limit."""
+    titles = ("from s", "tests", "busy", "niced", "idle", "MB free")
+    lines = ["", "Tests at once, and cores of the whole machine:", "".join(f"{title:>9}" for title in titles)]
+    tests = [result for result in results if result.job.kind not in (Kind.STEP, Kind.SEARCH)]
+    for start in range(0, len(moments) - 1, SPAN_SECONDS):
+        span = moments[start : start + SPAN_SECONDS + 1]
+        first, last = span[0], span[-1]
+        busy = (last.busy_core_seconds - first.busy_core_seconds) / (last.seconds - first.seconds)
+        niced = (last.niced_core_seconds - first.niced_core_seconds) / (last.seconds - first.seconds)
+        counts = [sum(test.began_seconds <= now.seconds < ended_seconds(test) for test in tests) for now in span]
+        free_mb = min(now.free_memory_mb for now in span)
+        figures = (first.seconds, statistics.mean(counts), busy, niced, max(0, cores - busy - niced), free_mb)
+        lines.append("".join(f"{figure:9.0f}" for figure in figures))
+    ends = sorted(map(ended_seconds, results))
+    half, most, last_end = ends[len(ends) // 2], ends[len(ends) * 9 // 10], ends[-1]
+    least = sum(result.usage.cpu_seconds for result in results) / cores
+    lines.append(f"Half of the jobs had ended at {half:.0f} s, 90% at {most:.0f} s and all at {last_end:.0f} s.")
+    lines.append(f"Their processor time would fill {cores} cores for {least:.0f} s.")
     return "\n".join(lines)
 
 

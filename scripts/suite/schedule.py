@@ -27,12 +27,12 @@ FREE_MEMORY_SHARE = 0.1
 # With less memory, the tests share the machine's disk.
 LEAST_MB_FOR_MEMORY_DISKS = 15_000
 # A test takes at least this much while it starts its cluster.
-STARTING_CORES = 1.5
+STARTING_CORES = 1
 
 
 @dataclass(frozen=True)
 class Spare:
-    """What the machine was last seen to have free, less what the jobs that began since are expected to take."""
+    """What the machine was last seen to have free, less what the jobs that have just begun are expected to take."""
 
     cores: float
     memory_mb: float
@@ -81,8 +81,8 @@ class Limits:
             most_tests=2 * cores,
             of_kind=of_kind | {Kind.DISK: one_for(5)},
             booked_cores=0.9 * cores,
-            spare_cores=0.15 * cores,
-            spare_cores_when_timed=0.15 * cores,
+            spare_cores=0.1 * cores,
+            spare_cores_when_timed=0.1 * cores,
         )
         return in_memory if has_memory_disks else on_one_disk
 

@@ -9,7 +9,7 @@ from .jobs import TESTS, Usage
 
 RECORDED = TESTS / "times.tsv"
 COLUMNS = ("job", "seconds", "cpu_seconds", "written_mb", "memory_mb")
-GUESS = Usage(seconds=20, cpu_seconds=20, written_mb=600, memory_mb=1500)
+GUESS = Usage(seconds=15, cpu_seconds=8, written_mb=450, memory_mb=700)
 
 
 def read(path: Path) -> dict[str, Usage]:
