@@ -144,6 +144,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The healthy tail](the-healthy-tail.md) | A second thread joins in after 0.2 ms, and links avoid BBR |
 | [One full node](one-full-node.md) | Tried with 48 thin copies of 200 GB |
 | [Many machines](many-machines.md) | The runs on separate servers, and each bottleneck |
+| [Where the time goes](where-the-time-goes.md) | Servers wait for the wire and for their two threads, and hardly for the disk |
 
 ## Operating
 
