@@ -12,6 +12,7 @@ pub(crate) mod rig;
 mod rules;
 mod steps;
 mod times;
+mod unreadable;
 mod upkeep;
 
 use std::sync::atomic::Ordering;
