@@ -172,6 +172,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, but one hid a bug |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
+| [A faster, steadier suite](test-disks-in-memory.md) | Each test has ext4 in memory, and each disk fault must prove that it struck |
 | [The model](model.md) | It runs the product's own rules |
 | [Mail's pages in the simulator](checking-mail-pages.md) | Checked after every 16th record |
 | [Below io_uring](below-io-uring.md) | Loop devices on a disk that lies |

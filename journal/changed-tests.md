@@ -431,12 +431,12 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 ## Disks in memory, and faults that prove themselves
 
-[test-schedule.md](test-schedule.md) has the measurements. **Nobody else has checked these.**
+[test-disks-in-memory.md](test-disks-in-memory.md) has the measurements. **Nobody else has checked these.**
 
 | change | why |
 |---|---|
 | Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance |
 | Timed tests have first call on the processor, and share the disk only with each other. Those of class `alone` no longer have the processor to themselves | They now run beside all other tests, on a full processor. Before, 45% of it was kept spare. No limit, load or seed changed |
 | `spoil_pages` turns patches off while it spoils all copies, and spoils again if the damage was undone meanwhile | A copy that was not spoiled yet could repair one that was |
-| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Three orders are waived, each with its reason |
+| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in four places are waived, each with its reason, and so are the tests of the FUSE disk itself |
 | `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck |

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from harness import checker, cluster, history, mail
+from harness import checker, cluster, history, mail, proofs
 from harness.block import BlockDisks, device_bytes
 from harness.case import ClusterCase
 from harness.client import Interrupted
@@ -180,8 +180,10 @@ class Scenarios:
             # Only the next message is to be at stake. Losing the epoch's start would be noticed.
             subprocess.run(["sync", node.data / "db0", node.data / "db0/log"], check=True)
             # A new twin syncs by itself, at any moment. Holding that sync would hold the log's writes.
-            self.disks[node].lie("ignore_sync", "db0/twin")
-            self.disks[node].lie("hang_sync", "db0/[!t]*")
+            # The sabotaged build may not sync at all. The fault that must strike is the power loss.
+            with proofs.waived():
+                self.disks[node].lie("ignore_sync", "db0/twin")
+                self.disks[node].lie("hang_sync", "db0/[!t]*")
         finish().join(PATIENCE_SECONDS)
         self.assertGreater(self.disks.cut_power(*self.cluster.nodes, survivors="none"), 0)
         self.etcd.start()

@@ -35,11 +35,14 @@ class Running:
         self.folder.mkdir()
         options = [f"--limit={job.limit_seconds}", f"--niceness={job.niceness}"]
         options += ["--in-memory"] * job.is_in_memory + ["--first-call"] * (job.kind in WITH_TIME_LIMITS)
+        env = {**os.environ, **job.env, "CANDOR_TEST_DIR": str(self.folder)}
+        if job.is_in_memory and not job.is_black_box:
+            env["TMPDIR"] = str(self.folder)
         with open(self.folder / OUTPUT, "w") as output, open(self.folder / ERRORS, "w") as errors:
             self.supervisor = subprocess.Popen(
                 [sys.executable, "-I", supervise.__file__, *options, "--", *job.command],
                 cwd=job.cwd,
-                env={**os.environ, **job.env, "CANDOR_TEST_DIR": str(self.folder)},
+                env=env,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=errors,
