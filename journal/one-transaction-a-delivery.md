@@ -26,6 +26,9 @@ Both use the same list of plans, `Delivery::plans`. When the copies exceed the q
 **Costs, counted from the code and not timed.** A redirect takes five commits, where it took three with a kept copy and two without: the delivery, then postponing, beginning, finishing and removing.
 A plain forward now writes and frees its body. It leaves up to 1.5 s later, since tidying notices the entry within 0.5 s and the sender looks once a second. A node without a `relay` now holds up the redirects of its actives.
 
+**One run of each build,** on a busy machine with the disks in memory, and the new build less optimised. So only the counts mean much. One client sent 1,500 messages to an account with `redirect :copy`.
+Both builds answered all with `250`, so the outbox's limit of 256 was never reached. The relay had the last one 0.9 s after its `250`. A lone message reached it 20 to 60 ms after its `250`, in five tries.
+
 ## What differs from the first plan
 
 - **A detail has its own transaction.** `user+a@` and `user+b@` get separate copies with their own `Delivered-To`, as they do without a script. A thousand of those, each with up to 1 MiB, fit in no transaction.

@@ -15,3 +15,5 @@ The spellings of a key double with each `s`, so no bound on look-ups covers them
 If only the unfolded address exists, Postfix takes mail for the folded one, and LMTP then refuses it.
 
 **Test.** `each_kind_of_folded_letter_is_found`. `an_address_that_mixes_a_variant_with_its_plain_letter_is_found` is expected to fail.
+
+**Closed in 0.5.0** by [a note under the folded form](../spelling-notes.md). `test_spellings` replaces those tests.

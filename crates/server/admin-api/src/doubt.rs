@@ -151,6 +151,7 @@ pub(super) async fn confirm(
     admin.put_names_back(database).await?;
     admin.repeat_undone_renames(database).await?;
     admin.require_names(database).await?;
+    admin.put_spelling_notes_back(database).await?;
     admin.raise_all_validities(database).await?;
     let undone = host.all_undone_safeguards(database).await?;
     make_up_for_all(&admin, database, &undone).await?;

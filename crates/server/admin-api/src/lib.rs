@@ -90,6 +90,7 @@ pub struct Admin {
     pub readings: old_copies::Readings,
     pub events: events::Events,
     pub lost_names: names::lost::LostNames,
+    pub spelling_pass: names::spellings::SpellingPass,
     pub master_users: Vec<candor_mail::Address>,
     pub has_cleartext_links: bool,
     pub last_recheck: tokens::LastRecheck,

@@ -128,6 +128,14 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
         admin.mark_upgrade_from(before).await?;
         admin.start_accounts_above_freed_names().await?;
     }
+    if before < candor_mail::SPELLING_NOTES_LEVEL
+        && level >= candor_mail::SPELLING_NOTES_LEVEL
+        && let Some(id) = admin.note_all_spellings().await.first()
+    {
+        let problem =
+            format!("the spellings of database {id}'s addresses could not be saved; try again");
+        return Err(ApiError::CannotFinishUpgrade(problem));
+    }
     admin.coordinator.change_orders(finish).await?;
     ask_all(admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(admin, level)).await;

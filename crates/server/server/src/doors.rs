@@ -136,6 +136,7 @@ impl Doors {
             master_users: config.auth.master_users.clone(),
             has_cleartext_links: config.security.cleartext_between_nodes,
             lost_names: Default::default(),
+            spelling_pass: Default::default(),
             last_recheck: Default::default(),
             readings: Default::default(),
             filter: self.filter.clone(),

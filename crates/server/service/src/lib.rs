@@ -2,6 +2,7 @@
 
 mod floor;
 mod outboxes;
+mod spellings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +83,10 @@ impl MailService for HostService {
         // A master is checked before a change and after a read, which may have waited.
         if matches!(request.operation, Operation::Change(_)) {
             self.check_master().await?;
+            let spellings = spellings::new_spellings(&request);
+            if !spellings.is_empty() {
+                Box::pin(self.note_spellings(spellings)).await?;
+            }
             return self.host.call_for(request, self).await;
         }
         let reply = self.host.call_for(request, self).await?;

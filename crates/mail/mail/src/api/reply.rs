@@ -339,6 +339,9 @@ pub enum Refusal {
     /// receipt, so it holds for every sending.
     #[error("the mailbox was too busy to begin the change")]
     FoundBusy,
+    /// Never crosses a link. Only an LMTP recipient gets it.
+    #[error("the address is not in use, and several accounts have other spellings of it")]
+    AmbiguousAddress,
 }
 
 impl Refusal {

@@ -101,7 +101,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::OnlyParent => "HASCHILDREN",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",
         Refusal::OverQuota => "OVERQUOTA",
-        Refusal::Invalid(_) => "CANNOT",
+        Refusal::Invalid(_) | Refusal::AmbiguousAddress => "CANNOT",
         Refusal::OverLimit(_) => "LIMIT",
     }
 }

@@ -9,7 +9,6 @@ use tokio::time::Instant;
 use super::admission::{self, PATIENCE_WITH_OTHERS};
 use super::command::{number, split_at_byte, unquoted};
 use super::connection::{Connection, Ending};
-use super::folded_keys::unfolded;
 use super::recipient::likely_account;
 use super::{Settings, reply::Reply};
 use crate::{MailService, Patience, Transport};
@@ -99,15 +98,11 @@ impl<T: Transport, S: MailService> Session<T, S> {
             self.put_netstring("PERM The only map is called recipients");
             return Ok(());
         };
-        let mut reply = Reply::NO_SUCH_USER;
-        for address in unquoted(key).map(unfolded).unwrap_or_default() {
-            reply = rcpt_reply(&self.service, &self.settings, Some(address), 0).await;
-            if reply != Reply::NO_SUCH_USER {
-                break;
+        match rcpt_reply(&self.service, &self.settings, unquoted(key), 0).await {
+            // Postfix has folded the key, so an ambiguous one may stand for an exact address.
+            Reply::RECIPIENT_OK | Reply::OVER_QUOTA | Reply::AMBIGUOUS => {
+                self.put_netstring("OK exists")
             }
-        }
-        match reply {
-            Reply::RECIPIENT_OK | Reply::OVER_QUOTA => self.put_netstring("OK exists"),
             Reply::NO_SUCH_USER => self.put_netstring("NOTFOUND "),
             Reply(line) => self.put_netstring(&format!("TEMP {line}")),
         }
@@ -175,16 +170,21 @@ async fn rcpt_reply(
 
 #[cfg(test)]
 mod tests {
-    use candor_mail::{Refusal, Request};
+    use candor_mail::{Address, Alias, Answer, Refusal, Request};
 
     use super::*;
 
-    /// Refuses so for two addresses. Any other address has no account.
+    /// Refuses so for two addresses. The second has a spelling note. Any other address has no account.
     #[derive(Clone)]
     struct Refusing(Refusal);
 
     impl MailService for Refusing {
         async fn call(&self, request: Request) -> Result<candor_mail::Reply, Refusal> {
+            let noted: Address = "hess.weiß@straße.test".parse().unwrap();
+            if noted.spelling_notes().next() == Some(request.account.clone()) {
+                let answer = Answer::Alias(Alias::spelling_note(noted));
+                return Ok(candor_mail::Reply::new(answer, None));
+            }
             Err(match request.account.as_str() {
                 "ann+news@x.test" | "hess.weiß@straße.test" => self.0.clone(),
                 _ => Refusal::NoSuchAccount,

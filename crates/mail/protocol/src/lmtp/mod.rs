@@ -5,13 +5,14 @@ mod command;
 pub(crate) mod connection;
 mod data;
 mod filing;
-mod folded_keys;
+mod level_5_spellings;
 pub mod lookups;
 mod recipient;
 mod recording;
 mod reply;
 mod session;
 mod shutdown;
+mod spellings;
 mod trace;
 mod transaction;
 

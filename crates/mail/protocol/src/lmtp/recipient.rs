@@ -7,7 +7,7 @@ use candor_mail::{
     Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal, Request,
 };
 
-use super::Settings;
+use super::{Settings, spellings};
 use crate::MailService;
 use crate::filter::Held;
 
@@ -80,7 +80,7 @@ impl Found {
 impl Recipient {
     /// The longest name that is an account's or an alias wins, so `a+b` keeps its mail, and that of `a+b+c`,
     /// from `a`. Each name lives in a database of its own. If one can't be asked, the mail must
-    /// wait, since the next name is somebody else's.
+    /// wait, since the next name is somebody else's. Only if no name is in use do other spellings count.
     pub async fn find(
         service: &impl MailService,
         settings: &Settings,
@@ -91,23 +91,28 @@ impl Recipient {
         // This keeps a detail from bringing into a header what could break it.
         let plain = address.replace(is_only_for_details, "_");
         plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
-        if let Ok(whole) = address.parse()
-            && let Some(found) = find_with_room(service, &whole, message_bytes).await?
-        {
-            let base = (&whole, spell(&whole, address));
-            return found
-                .into_recipient(service, settings, base, "", named_at)
-                .await;
-        }
         let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
-        for (at, _) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
-            let given = format!("{}@{domain}", &local[..at]);
-            if let Ok(shorter) = given.parse()
-                && let Some(found) = find_with_room(service, &shorter, message_bytes).await?
-            {
-                let base = (&shorter, spell(&shorter, &given));
-                return (found.into_recipient(service, settings, base, &local[at..], named_at))
-                    .await;
+        let cuts = local.rmatch_indices(|it| settings.delimiters.contains(it));
+        // Each with how it was given, and with the detail that is left.
+        let names = [local.len()]
+            .into_iter()
+            .chain(cuts.map(|it| it.0))
+            .filter_map(|at| {
+                let given = format!("{}@{domain}", &local[..at]);
+                Some((given.parse::<Address>().ok()?, given, &local[at..]))
+            });
+        for is_exact in [true, false] {
+            for (name, given, detail) in names.clone() {
+                let found = match is_exact {
+                    true => find_with_room(service, &name, message_bytes).await?,
+                    false => Box::pin(find_by_spelling(service, &name, message_bytes)).await?,
+                };
+                if let Some(found) = found {
+                    let base = (&name, spell(&name, &given));
+                    return found
+                        .into_recipient(service, settings, base, detail, named_at)
+                        .await;
+                }
             }
         }
         Err(Refusal::NoSuchAccount)
@@ -187,6 +192,34 @@ fn spell(account: &Address, given: &str) -> String {
         true => given.to_ascii_lowercase(),
         false => account.to_string(),
     }
+}
+
+/// The one account that has another spelling of the address. Postfix has accepted the mail for that.
+async fn find_by_spelling(
+    service: &impl MailService,
+    address: &Address,
+    message_bytes: u64,
+) -> Result<Option<Found>, Refusal> {
+    let mut in_use = Vec::new();
+    for spelling in spellings::others(service, address).await? {
+        match find_with_room(service, &spelling, message_bytes).await {
+            Err(refusal) if refusal != Refusal::OverQuota => return Err(refusal),
+            found => in_use.extend(found.transpose()),
+        }
+    }
+    let account_of = |it: &Result<Found, _>| it.as_ref().ok().map(|it| it.account.clone());
+    if in_use
+        .iter()
+        .any(|it| account_of(it) != account_of(&in_use[0]))
+    {
+        return Err(Refusal::AmbiguousAddress);
+    }
+    // To its scripts and its trace fields, the address is one of its aliases.
+    let as_alias = |found| Found {
+        has_aliases: true,
+        ..found
+    };
+    Ok(in_use.pop().transpose()?.map(as_alias))
 }
 
 /// An account without room is an error. Saving the message weighs it again, exactly.

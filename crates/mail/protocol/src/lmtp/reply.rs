@@ -39,6 +39,8 @@ impl Reply {
     pub const HAVE_TLS: Self = Self("503 5.5.1 TLS is already active");
     pub const UNKNOWN_PARAMETER: Self = Self("555 5.5.4 Unsupported parameter");
 
+    pub const AMBIGUOUS: Self =
+        Self("550 5.1.4 Several users have addresses like this; spell it exactly");
     pub const NO_SUCH_USER: Self = Self("550 5.1.1 No such user");
     pub const OVER_QUOTA: Self = Self("552 5.2.2 The mailbox is over its quota");
     pub const TOO_BIG: Self = Self("552 5.3.4 The message is too big");
@@ -54,6 +56,7 @@ impl From<&Refusal> for Reply {
     fn from(refusal: &Refusal) -> Self {
         match refusal {
             Refusal::NoSuchAccount => Self::NO_SUCH_USER,
+            Refusal::AmbiguousAddress => Self::AMBIGUOUS,
             Refusal::OverQuota => Self::OVER_QUOTA,
             Refusal::OverLimit(_) => Self::MAILBOX_AT_LIMIT,
             Refusal::AccountsInDoubt => Self::IN_DOUBT,

@@ -40,17 +40,27 @@ pub(crate) async fn directory_after(
     let mut id = after
         .as_ref()
         .map_or(0, |it| layout.database_of(it.slot().0).0);
-    while page.is_empty()
-        && let Some(slots) = layout.first_slots(DatabaseId(id))
-    {
-        let (mut next, last) = (Some(*slots.start()), *slots.end());
-        while let Some(first) = next {
-            let (found, last_slot) =
-                ask_owner(host, SlotRange { first, last }, after.clone()).await?;
-            page.extend(found);
-            next = (last_slot < last).then(|| last_slot + 1);
-        }
-        (id, after) = (id + 1, None);
+    while page.is_empty() && layout.first_slots(DatabaseId(id)).is_some() {
+        page = first_slots_after(host, DatabaseId(id), after.take()).await?;
+        id += 1;
+    }
+    Ok(page)
+}
+
+/// The same, for the slots that the database had at first, wherever they are now.
+pub(crate) async fn first_slots_after(
+    host: &Host,
+    database: DatabaseId,
+    after: Option<Address>,
+) -> Result<Vec<(Address, AddressUse)>, Refusal> {
+    let Some(slots) = host.layout().first_slots(database) else {
+        return Ok(Vec::new());
+    };
+    let (mut next, last, mut page) = (Some(*slots.start()), *slots.end(), Vec::new());
+    while let Some(first) = next {
+        let (found, last_slot) = ask_owner(host, SlotRange { first, last }, after.clone()).await?;
+        page.extend(found);
+        next = (last_slot < last).then(|| last_slot + 1);
     }
     page.sort_by(|one, other| one.0.cmp(&other.0));
     page.truncate(MAX_LISTED_ACCOUNTS);

@@ -64,6 +64,7 @@ pub(crate) async fn list(
         next = entries.last().map(|it| it.0.clone());
         for (address, entry) in entries {
             if let AddressUse::Alias(alias) = entry
+                && !address.is_of_spelling_note()
                 && wanted.as_ref().is_none_or(|it| *it == alias.account)
             {
                 found.push(describe(&admin, address));

@@ -7,6 +7,7 @@ pub mod aliases;
 pub mod listing;
 pub mod lost;
 pub mod rename;
+pub mod spellings;
 mod validities;
 
 use axum::http::StatusCode;

@@ -1,0 +1,113 @@
+"""Postfix folds `weiß@` to `weiss@` before it asks whether that exists. What it then accepts must be delivered."""
+
+import contextlib
+import shutil
+import smtplib
+from pathlib import Path
+from urllib.parse import quote
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import CANDOR, PASSWORD
+from harness.postfix import Postfix
+from harness.system import claim_ports, in_parallel, wait_until
+from test_put_back import SetAsideCase
+from test_upgrades import Steps
+
+MIXED = "\ufb01fi@example.test"
+SHARP = "straße@example.test"
+MANY = "ß.ss.ß.ß.ss.ß.ß@example.test"
+
+
+class WithPostfix:
+    def add(self, *addresses):
+        for address in addresses:
+            self.cluster.command("user add", address, "--password", PASSWORD).check_returncode()
+
+    def start_postfix(self):
+        node, port = self.cluster.living(), f"127.0.0.1:{claim_ports()}"
+        config = Path(node.entry["config"])
+        config.write_text(config.read_text().replace("[listen]", f'[listen]\nlookups = "{port}"'))
+        node.kill()
+        node.start()
+        self.cluster.wait_healthy()
+        self.postfix = Postfix(self, [node], virtual_mailbox_maps=f"socketmap:inet:{port}:recipients")
+
+    def send(self, recipient):
+        """Postfix's reply to RCPT. Mail that it accepts has been delivered when this returns."""
+        with smtplib.SMTP("127.0.0.1", self.postfix.port, "client.test", timeout=90) as smtp:
+            smtp.ehlo()
+            smtp.mail("stranger@client.test", ["SMTPUTF8"])
+            code, _ = smtp.docmd(f"RCPT TO:<{recipient}>")
+            if code == 250:
+                self.assertEqual(smtp.data(mail.message("folded"))[0], 250)
+        self.postfix.await_empty_queue()
+        return code
+
+    def count(self, address):
+        return self.cluster.living().admin("GET", f"/v1/users/{quote(address)}")["messages"]
+
+
+class Spellings(WithPostfix, ClusterCase):
+    def test_postfix_accepts_just_what_is_delivered(self):
+        self.start(databases=3, users=1)
+        self.add(MIXED, SHARP, MANY, "weiss@example.test")
+        self.cluster.command("alias add", "groß@example.test", MIXED).check_returncode()
+        self.start_postfix()
+        for user in ("\ufb01fi", "fifi+news", "groß", "Straße", "strasse", MANY.split("@")[0], "weiß"):
+            self.assertEqual(self.send(f"{user}@example.test"), 250, user)
+        self.assertEqual([self.count(it) for it in (MIXED, SHARP, MANY, "weiss@example.test")], [3, 2, 1, 1])
+        self.assertEqual(self.cluster.command("alias list").stdout.count("@"), 2)
+
+        self.cluster.living().admin("DELETE", f"/v1/users/{quote(SHARP)}")
+        self.assertEqual([self.send(it) for it in (SHARP, "strasse@example.test", "fuss@example.test")], [550] * 3)
+        self.assertEqual(self.postfix.outcomes("bounced"), [])
+
+    def test_two_accounts_that_fold_alike_get_only_their_own_mail(self):
+        self.start(databases=3, users=1)
+        other = "fi\ufb01@example.test"
+        self.add(MIXED, other, SHARP, "strasse@example.test")
+        self.start_postfix()
+        for address in (MIXED, other, SHARP, "strasse@example.test"):
+            self.assertEqual((self.send(address), self.count(address)), (250, 1))
+        with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
+            lmtp.send(b"MAIL FROM:<>\r\nRCPT TO:<fifi@example.test>\r\n")
+            self.assertEqual([lmtp.reply()[0] for _ in range(2)], [250, 550])
+
+
+class Upgrade(WithPostfix, Steps, ClusterCase):
+    uses_etcd = True
+
+    def test_accounts_of_the_older_build_are_found_before_and_after_the_finish(self):
+        self.start_older(databases=3, users=1)
+        self.add(MIXED, SHARP)
+        self.replace(self.cluster.nodes, CANDOR)
+        self.start_postfix()
+        self.assertEqual(self.send(SHARP), 250)
+        self.finish()
+        self.assertEqual([self.send(it) for it in (SHARP, MIXED)], [250, 250])
+        self.assertEqual([self.count(it) for it in (SHARP, MIXED)], [2, 1])
+
+
+class Forcing(WithPostfix, SetAsideCase):
+    def test_notes_that_a_forcing_has_undone_are_put_back(self):
+        self.start(databases=2, users=1)
+        # Their notes lie in either database. Only database 0 is forced.
+        addresses = [f"\ufb01fi{number}@example.test" for number in range(12)]
+        self.cluster.wait_healthy()
+        self.cluster.checkpoint()
+        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in self.cluster.nodes}
+        self.add(*addresses)
+        kept = [it for it in addresses if self.cluster.database_of(quote(it)) == 1]
+        for node in self.cluster.nodes:
+            node.kill()
+        for node, old in before.items():
+            shutil.rmtree(node.data / "db0")
+            shutil.copytree(old / "db0", node.data / "db0")
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        force = ("database force-activate", 0, "--accept-data-loss")
+        wait_until(lambda: self.cluster.command(*force).returncode == 0, "the forcing")
+        self.start_postfix()
+        self.assertIn(451, [self.send(it) for it in kept])
+        self.succeed("database confirm-accounts", 0)
+        self.assertEqual([self.send(it) for it in kept], [250] * len(kept))
