@@ -402,6 +402,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 | change | why |
 |---|---|
+| `suspending_and_revoking_end_sessions_for_good_*` expects `Suspended` after a lifted suspension | The login is refused as before, with the true reason. **Nobody else has checked this** |
 | `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. **Nobody else has checked this** |
 | `a_write_that_goes_under_the_bare_mount_point_fails` tries the bare mount point once, and no longer twice | The second round met the stray files of the first. No write leaves any now, and the test asserts that. **Not yet checked by someone else** |
 | Tests that remove a dead node, or one that never ran, give `--abandon-unsearched-disks`. `test_unmounted_removal` no longer waits for etcd's note, and expects the refusal to name a doubt where it named the noted path | The notes are gone, and such a removal is now refused without that option. Every refusal is still demanded, and the expected failure passes, with a wipe of etcd added. **Not yet checked by someone else** |

@@ -148,6 +148,14 @@ class LyingDisks(Watching, LyingCase):
         self.browser.click("[href='#incidents']")
         self.see("#incident-list", "from ")
         self.browser.save_screenshot("faults")
+        # One disk has only its share of the list, and its other faults are on pages of their own.
+        rows = "return [...document.querySelectorAll('#incident-list td:nth-child(3)')].map(it => it.innerText)"
+        self.assertEqual(self.browser.run(rows).count(liar.entry["data_dir"]), 20)
+        self.browser.enter("#fault-node", str(liar.id))
+        wait_until(lambda: self.browser.run(rows) == [liar.entry["data_dir"]] * 100, "the liar's first page")
+        first_page = self.browser.text("#incident-list")
+        self.browser.click("#older")
+        wait_until(lambda: self.browser.text("#incident-list") != first_page, "the next page")
         self.check_history()
 
     def test_a_quarantine_names_its_mailbox_until_it_lifts(self):

@@ -19,7 +19,10 @@ pub const KINDS: &str = "Kinds of damage:
 A version is epoch:position in the log. The whole record is in `incidents` in each data folder.";
 
 pub async fn run(client: &Client, limit: usize, json: bool) -> anyhow::Result<()> {
-    let query = IncidentQuery { limit: Some(limit) };
+    let query = IncidentQuery {
+        limit: Some(limit),
+        ..Default::default()
+    };
     let answer: serde_json::Value = client.read(&["incidents"], &query).await?;
     match json {
         true => say(format_args!("{answer:#}")),

@@ -141,6 +141,11 @@ pub trait Login: Send + Sync + 'static {
         claim: Claim,
     ) -> impl Future<Output = Result<(Address, Incarnation), Denial>> + Send;
 
+    /// In place of [`Self::check`], for credentials that are malformed or name no address. The wait is bounded.
+    fn refuse_malformed(&mut self, _is_token: bool) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// When the token that let the client in expires. No command may begin after that.
     fn expiry(&self) -> Option<Instant> {
         None

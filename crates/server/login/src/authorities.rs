@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use candor_auth::ldap::Directory;
-use candor_auth::oauth::Issuer;
+use candor_auth::oauth::{Issuer, Keys};
 use candor_config::{Auth, Network};
 use candor_mail::Address;
 
@@ -35,6 +35,10 @@ impl Authorities {
             directory: directory.transpose().context("[auth.ldap]")?,
             issuer: issuer.transpose().context("[auth.oauth]")?,
         })
+    }
+
+    pub fn oauth_keys(&self) -> Option<Keys> {
+        self.issuer.as_ref().map(|it| it.keys().clone())
     }
 
     pub fn trusts(&self, address: IpAddr) -> bool {

@@ -1,8 +1,11 @@
 //! Posts events in batches, in their order, and repeats a batch until it is taken.
+//!
+//! A batch that the server refuses is sent again in smaller ones, since its size or one of its events may be the reason.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use candor_events::Queue;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, StatusCode, redirect};
@@ -11,8 +14,12 @@ use tokio::runtime::Handle;
 
 use super::{GATHERING_TIME, IDLE_WAKE_INTERVAL, WebhookSettings};
 
-/// A request ends with the line that passes this. Web servers commonly take 1 MiB.
-const REQUEST_BYTES: usize = 512 << 10;
+/// Unless one event is longer. Web frameworks and firewalls commonly take 100 kB.
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// After a refusal, requests double in size again each time that so many have been taken.
+const REQUESTS_BEFORE_GROWING: u32 = 16;
+/// Web firewalls refuse a request that has none.
+const USER_AGENT: &str = concat!("candor/", env!("CARGO_PKG_VERSION"));
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(250);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(8);
@@ -22,6 +29,8 @@ pub(super) struct Webhook {
     url: String,
     key: Option<hmac::Key>,
     runtime: Handle,
+    request_bytes: Cell<usize>,
+    requests_taken: Cell<u32>,
 }
 
 impl Webhook {
@@ -29,6 +38,7 @@ impl Webhook {
         let tls =
             candor_tls::verifying_client(settings.ca.as_deref().or(candor_tls::system_cas()))?;
         let client = Client::builder()
+            .user_agent(USER_AGENT)
             .redirect(redirect::Policy::none())
             .no_proxy();
         Ok(Self {
@@ -40,6 +50,8 @@ impl Webhook {
             key: (settings.secret.as_ref())
                 .map(|it| hmac::Key::new(hmac::HMAC_SHA256, it.as_bytes())),
             runtime: Handle::current(),
+            request_bytes: MAX_REQUEST_BYTES.into(),
+            requests_taken: 0.into(),
         })
     }
 
@@ -47,17 +59,31 @@ impl Webhook {
         queue.wait(IDLE_WAKE_INTERVAL, GATHERING_TIME);
         let mut rest = Bytes::from(queue.take().text);
         while !rest.is_empty() {
-            let beyond = rest
-                .get(REQUEST_BYTES..)
-                .and_then(|it| memchr::memchr(b'\n', it));
-            let body = rest.split_to(beyond.map_or(rest.len(), |it| REQUEST_BYTES + it + 1));
+            let body = rest.slice(..whole_lines(&rest, self.request_bytes.get()));
             let events = memchr::memchr_iter(b'\n', &body).count() as u64;
-            queue.settle(events, self.send_until_answered(&body));
+            let is_taken = self.send_until_answered(&body, events > 1);
+            if is_taken {
+                self.note_taken();
+            } else if events > 1 {
+                self.request_bytes.set(body.len() / 2);
+                self.requests_taken.set(0);
+                continue;
+            }
+            queue.settle(events, is_taken);
+            rest.advance(body.len());
+        }
+    }
+
+    fn note_taken(&self) {
+        let taken = (self.requests_taken.get() + 1) % REQUESTS_BEFORE_GROWING;
+        self.requests_taken.set(taken);
+        if taken == 0 {
+            (self.request_bytes).set(MAX_REQUEST_BYTES.min(2 * self.request_bytes.get()));
         }
     }
 
     /// False if the server objects to this very batch, which must not hold up the later ones.
-    fn send_until_answered(&self, body: &Bytes) -> bool {
+    fn send_until_answered(&self, body: &Bytes, can_be_split: bool) -> bool {
         let mut pause = FIRST_RETRY_PAUSE;
         loop {
             let problem = match self.post(body) {
@@ -67,6 +93,8 @@ impl Webhook {
                     | StatusCode::PAYLOAD_TOO_LARGE
                     | StatusCode::UNPROCESSABLE_ENTITY,
                 ) => return false,
+                // Some firewalls answer so for a long body. For one event it may mean a wrong secret, which will be mended.
+                Ok(StatusCode::FORBIDDEN) if can_be_split => return false,
                 Ok(status) => status.to_string(),
                 Err(error) => format!("{error:#}"),
             };
@@ -104,4 +132,11 @@ impl Webhook {
             .block_on(sent)?
             .map_err(reqwest::Error::without_url)?)
     }
+}
+
+/// The length of as many lines as fit in `most_bytes`, or else of the first.
+fn whole_lines(text: &[u8], most_bytes: usize) -> usize {
+    let fitting = memchr::memrchr(b'\n', &text[..most_bytes.min(text.len())]);
+    let end = fitting.or_else(|| memchr::memchr(b'\n', text));
+    end.map_or(text.len(), |it| it + 1)
 }

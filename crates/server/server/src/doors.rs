@@ -131,8 +131,15 @@ impl Doors {
 
         let recorder = Recorder::start(config.node.0, &config.data_dir, &config.events)?;
         shutdown.recorder.get_or_init(|| recorder.clone());
+        let authorities = Authorities::start(&config.auth)?;
         let admin = Admin {
-            events: Events::start(&service, overseer.clone(), recorder, &config.data_dir),
+            events: Events::start(
+                &service,
+                overseer.clone(),
+                recorder,
+                authorities.oauth_keys(),
+                &config.data_dir,
+            ),
             master_users: config.auth.master_users.clone(),
             has_cleartext_links: config.security.cleartext_between_nodes,
             lost_names: Default::default(),
@@ -210,7 +217,6 @@ impl Doors {
             }
         }));
 
-        let authorities = Authorities::start(&config.auth)?;
         let gate = Gate::new(service.clone(), passwords, authorities, config.logins);
         if let Some((door, settings)) = self.sasl.zip(config.auth.sasl.as_ref()) {
             let (networks, gate) = (settings.networks.clone(), gate.clone());

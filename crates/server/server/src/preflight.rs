@@ -8,6 +8,7 @@ use crate::{doors, sieve, tls::NodeTls};
 
 pub struct Preflight {
     pub certificates: Certificates,
+    pub oauth_keys: Option<candor_auth::oauth::Keys>,
     /// With a lower limit, the node takes fewer connections than its config allows.
     pub open_files_needed: u64,
 }
@@ -20,10 +21,11 @@ impl Preflight {
             archive.history(&config.cluster)?;
         }
         sieve::filter_settings(config)?;
-        Authorities::start(&config.auth)?;
+        let oauth_keys = Authorities::start(&config.auth)?.oauth_keys();
         let connections = config.limits.imap_connections + config.limits.lmtp_connections;
         Ok(Self {
             certificates,
+            oauth_keys,
             open_files_needed: doors::reserved_files(config) + connections,
         })
     }

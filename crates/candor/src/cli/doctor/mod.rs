@@ -90,6 +90,10 @@ async fn check_node(file: &Path, report: &mut Report) -> anyhow::Result<()> {
     let (etcd, peers) = tokio::join!(network::coordinator(&config), network::peers(&config));
     report.add("coordinator", etcd);
     report.add("peers", peers);
+    if let Some(keys) = &preflight.oauth_keys {
+        let fine = Verdict::Fine("the issuer has given its keys".into());
+        report.add("oauth", keys.check().await.map_or(fine, Verdict::Failed));
+    }
     if let Some(archive) = &config.archive {
         report.add("archive", network::archive(&archive.url).await);
     }

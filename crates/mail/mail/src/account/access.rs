@@ -4,7 +4,14 @@ use crate::job::{Result, Stop};
 use crate::schema::Listing;
 use crate::{AccessEdit, MAX_APP_NAME_BYTES, MAX_APP_PASSWORDS, Refusal};
 
-pub(crate) fn edit(listing: &mut Listing, edit: &AccessEdit) -> Result<()> {
+/// From this level on, a listing tells suspensions from changes of password.
+pub(crate) const SUSPENSIONS_LEVEL: u64 = 6;
+
+pub(crate) fn edit(
+    listing: &mut Listing,
+    edit: &AccessEdit,
+    counts_suspensions: bool,
+) -> Result<()> {
     let access = &mut listing.access;
     let passwords = &mut access.app_passwords;
     let invalid = |why: &str| Err(Refusal::Invalid(why.into()).into());
@@ -12,7 +19,11 @@ pub(crate) fn edit(listing: &mut Listing, edit: &AccessEdit) -> Result<()> {
         AccessEdit::Suspend if access.is_suspended => {}
         AccessEdit::Suspend => {
             access.is_suspended = true;
+            let earlier = listing.suspensions;
             listing.end_sessions();
+            if counts_suspensions {
+                listing.suspensions = earlier.saturating_add(1);
+            }
         }
         AccessEdit::Resume => access.is_suspended = false,
         AccessEdit::AddAppPassword(new) => {

@@ -58,6 +58,7 @@ pub(crate) fn create(
                 first_skips: now.skips,
                 salts_first_folders: true,
                 password_changes: 0,
+                suspensions: 0,
                 timeline: now.timeline,
                 access: Access::default(),
                 validity_shift: 0,
@@ -149,7 +150,10 @@ pub(crate) fn edit_access(
     address: &Address,
     edit: &AccessEdit,
 ) -> Result<()> {
-    try_edit(pages, address, |listing| access::edit(listing, edit))
+    let counts_suspensions = crate::schema::level::allows(pages, access::SUSPENSIONS_LEVEL)?;
+    try_edit(pages, address, |listing| {
+        access::edit(listing, edit, counts_suspensions)
+    })
 }
 
 pub(crate) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Quota>> {

@@ -15,6 +15,12 @@ pub(crate) const TREE: Tree = Tree::fixed(0);
 impl Listing {
     pub fn end_sessions(&mut self) {
         self.password_changes = self.password_changes.wrapping_add(1);
+        self.suspensions = 0;
+    }
+
+    /// Whether nothing but suspensions has ended that login.
+    fn was_only_suspended_since(&self, login: Incarnation) -> bool {
+        (1..=self.suspensions).contains(&self.password_changes.wrapping_sub(login.password_changes))
     }
 
     /// The same in every database that the account has been in.
@@ -66,7 +72,9 @@ pub(crate) fn check_incarnation(
         current if current == meant || current.without_login() == meant => Ok(Some(listing)),
         current if current.timeline != meant.timeline => Err(Refusal::NewTimeline.into()),
         current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
-        _ if listing.access.is_suspended => Err(Refusal::Suspended.into()),
+        _ if listing.access.is_suspended || listing.was_only_suspended_since(meant) => {
+            Err(Refusal::Suspended.into())
+        }
         _ => Err(Refusal::PasswordChanged.into()),
     }
 }

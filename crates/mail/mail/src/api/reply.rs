@@ -272,7 +272,7 @@ pub enum Refusal {
     NoSuchAccount,
     #[error("the password has been changed")]
     PasswordChanged,
-    #[error("the account is suspended")]
+    #[error("the account has been suspended")]
     Suspended,
     #[error("the database was forced to activate, and may have lost changes; log in again")]
     NewTimeline,

@@ -39,6 +39,7 @@ impl Listing {
             account: _,
             access: _,
             password_changes: _,
+            suspensions: _,
             namespace: _,
             inbox: _,
             timeline: _,

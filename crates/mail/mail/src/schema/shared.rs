@@ -16,6 +16,8 @@ record! {
         2 => inbox: FolderId,
         3 => root: Option<PageId>,
         4 => password_changes: u32,
+        /// Level 6. So many of the last that `password_changes` counts were suspensions.
+        60 => suspensions: u32,
         /// The one in which the account was created.
         5 => timeline: Epoch,
         6 => access: Access,

@@ -167,6 +167,7 @@ layouts! {
             oldest_arrivals: None, first_skips: 0, salts_first_folders: false,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
+            suspensions: 0,
             timeline: Epoch(from.take()?),
             access: from.last(|from| match from.take()? {
                 ACCESS_MARK => from.access(),

@@ -57,7 +57,7 @@ fn suspending_and_revoking_end_sessions_for_good_and_adding_does_not() {
     ann.change(edit(AccessEdit::Suspend)).unwrap();
     assert_eq!(ann.read(login), Err(Refusal::Suspended));
     ann.change(edit(AccessEdit::Resume)).unwrap();
-    assert_eq!(ann.read(login), Err(Refusal::PasswordChanged));
+    assert_eq!(ann.read(login), Err(Refusal::Suspended));
 
     let login = Some(ann.read(None).unwrap().1);
     let revoke = || {
@@ -66,6 +66,10 @@ fn suspending_and_revoking_end_sessions_for_good_and_adding_does_not() {
         })
     };
     ann.change(revoke()).unwrap();
+    assert_eq!(ann.read(login), Err(Refusal::PasswordChanged));
+    for change in [AccessEdit::Suspend, AccessEdit::Resume] {
+        ann.change(edit(change)).unwrap();
+    }
     assert_eq!(ann.read(login), Err(Refusal::PasswordChanged));
     assert!(matches!(ann.change(revoke()), Err(Refusal::Invalid(_))));
 }

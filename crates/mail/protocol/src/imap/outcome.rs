@@ -64,7 +64,7 @@ impl From<Refusal> for Failure {
         match refusal {
             Refusal::NoSuchAccount => Self::Bye("The account has been deleted"),
             Refusal::PasswordChanged => Self::Bye("[EXPIRED] The password has been changed"),
-            Refusal::Suspended => Self::Bye("[CONTACTADMIN] The account is suspended"),
+            Refusal::Suspended => Self::Bye("[CONTACTADMIN] The account has been suspended"),
             Refusal::NewTimeline => {
                 Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
             }

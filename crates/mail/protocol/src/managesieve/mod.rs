@@ -230,7 +230,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
                 Step::Done(claim) => break claim,
             }
         };
-        let checked = async { self.login.check(claim?).await }.await;
+        let checked = mechanism.check(claim, &mut self.login).await;
         if let Some(text) = checked
             .as_ref()
             .err()

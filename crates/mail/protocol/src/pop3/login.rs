@@ -94,7 +94,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         claim: Result<Claim, Denial>,
         mechanism: Mechanism,
     ) -> Result<(), Failure> {
-        let (account, incarnation) = match async { self.login.check(claim?).await }.await {
+        let (account, incarnation) = match mechanism.check(claim, &mut self.login).await {
             Ok(user) => user,
             Err(denial) => {
                 if let Some(text) = mechanism.last_challenge(denial) {

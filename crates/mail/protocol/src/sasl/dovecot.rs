@@ -12,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::time::timeout;
 
 use super::{Exchange, Mechanism, Step};
-use crate::{Claim, Denial, Login};
+use crate::{Denial, Login};
 
 const MAX_LINE_BYTES: u64 = 32 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -120,8 +120,9 @@ impl<L: Login> Session<L> {
         };
         let (challenge, next) = match exchange.step(response.as_deref()) {
             Step::Challenge(challenge) => (challenge, Attempt::Going(mechanism, exchange)),
-            Step::Done(claim) => match self.check(claim).await {
-                Ok(account) => {
+            Step::Done(claim) => match mechanism.check(claim, &mut self.login).await {
+                // An address has no control character, so it needs no escaping.
+                Ok((account, _)) => {
                     let new_name = self.login.describe_client().account_name;
                     let user = new_name.as_deref().unwrap_or(account.as_str());
                     return Ok(format!("OK\t{id}\tuser={user}\n"));
@@ -145,11 +146,6 @@ impl<L: Login> Session<L> {
             "CONT\t{id}\t{}\n",
             BASE64_STANDARD.encode(challenge)
         ))
-    }
-
-    /// An address has no control character, so it needs no escaping.
-    async fn check(&mut self, claim: Result<Claim, Denial>) -> Result<String, Denial> {
-        Ok(self.login.check(claim?).await?.0.to_string())
     }
 }
 

@@ -5,9 +5,9 @@ pub mod dovecot;
 #[cfg(test)]
 mod tests;
 
-use candor_mail::Address;
+use candor_mail::{Address, Incarnation};
 
-use crate::{Claim, Denial};
+use crate::{Claim, Denial, Login};
 
 /// As in Dovecot: `user@example.org*master@example.org`.
 const MASTER_SEPARATOR: u8 = b'*';
@@ -53,6 +53,21 @@ impl Mechanism {
         matches!(self, Self::OAuthBearer | Self::XOAuth2)
     }
 
+    /// Has `login` check what an exchange has given, or record that it gave no claim.
+    pub async fn check(
+        self,
+        claim: Result<Claim, Denial>,
+        login: &mut impl Login,
+    ) -> Result<(Address, Incarnation), Denial> {
+        match claim {
+            Ok(claim) => login.check(claim).await,
+            Err(denial) => {
+                login.refuse_malformed(self.carries_token()).await;
+                Err(denial)
+            }
+        }
+    }
+
     /// What must be sent, and answered, before the client is told of `denial`. It makes the client
     /// fetch a new token, so it is not for a denial that a new token would not mend.
     pub fn last_challenge(self, denial: Denial) -> Option<&'static str> {
@@ -93,9 +108,6 @@ pub fn password_claim(name: &[u8], password: &[u8]) -> Result<Claim, Denial> {
     let pair = memchr::memrchr(MASTER_SEPARATOR, name)
         .and_then(|at| Some((address(&name[at + 1..])?, Some(address(&name[..at])?))));
     let Some((account, acting_as)) = pair.or_else(|| Some((address(name)?, None))) else {
-        // Not the name itself: people type their passwords there. And not as news, since nothing
-        // slows down a client that keeps doing this.
-        tracing::debug!("a login named no address");
         return Err(Denial::Wrong);
     };
     Ok(Claim::Password {
@@ -113,20 +125,31 @@ fn plain(response: &[u8]) -> Result<Claim, Denial> {
     if acting_as.is_empty() || acting_as == name {
         return password_claim(name, password);
     }
-    let (account, acting_as) = (address(name).zip(address(acting_as))).ok_or(Denial::NotMaster)?;
-    Ok(Claim::Password {
-        acting_as: (acting_as != account).then_some(acting_as),
-        account,
-        password: password.into(),
-    })
+    let wanted = address(acting_as).ok_or(Denial::NotMaster)?;
+    match password_claim(name, password) {
+        // A master may name the user in both places.
+        Ok(Claim::Password {
+            account,
+            acting_as,
+            password,
+        }) if acting_as.as_ref().is_none_or(|it| *it == wanted) => Ok(Claim::Password {
+            acting_as: (wanted != account).then_some(wanted),
+            account,
+            password,
+        }),
+        _ => Err(Denial::NotMaster),
+    }
 }
 
 fn bearer(response: &[u8]) -> Option<Claim> {
     let (header, fields) = str::from_utf8(response).ok()?.split_once(FIELD_SEPARATOR)?;
+    // PEAR's Net_SMTP and Net_Sieve, which Roundcube uses, have left out the comma at the end.
+    let (binding, name) = header.split_once(',')?;
+    let name = name.strip_suffix(',').unwrap_or(name);
     // "p=" would ask for channel binding, which this mechanism lacks.
-    let ("n" | "y", name) = header.strip_suffix(',')?.split_once(',')? else {
+    if !matches!(binding, "n" | "y") {
         return None;
-    };
+    }
     let account = match name {
         "" => None,
         _ => {

@@ -23,22 +23,29 @@ export function account(user) {
 export function restrictions(user, lost, isHeld) {
   const entry = lost?.mailboxes.find((it) => it.address === (user.first_address ?? user.address));
   const isListWhole = lost && lost.mailboxes.length >= lost.mailbox_count;
+  const isFull = typeof user.bytes === "number" && user.quota_bytes !== null && user.bytes >= user.quota_bytes;
   return [
+    isFull && warning("It has used up its quota, so new mail for it is refused."),
     entry && warning(`It is in quarantine: ${entry.reason}`),
     !entry && !isListWhole && warning("Whether it is in quarantine is not known. See `candor status`."),
     isHeld && warning("It is under a legal hold."),
   ];
 }
 
-/** @param {import("./api.js").AccountHistory} found */
-export function history({ events, more, unanswered, name_unresolved, dropped }) {
+/**
+ * @param {import("./api.js").AccountHistory} found
+ * @param {boolean} isSearch
+ */
+export function history({ events, more, unanswered, name_unresolved, garbled, dropped }, isSearch) {
+  const none = isSearch ? "No event matches that search." : "No events are on record.";
   const heads = ["Time (UTC)", "Event", "Outcome", "Node", "Client", "Details"];
   return [
     element("h2", "", "History"),
     missing(unanswered),
     name_unresolved && warning("A database does not answer. A renamed account's events are under its first address."),
+    garbled > 0 && warning(`The disks have garbled ${number(garbled)} records, which may be this account's.`),
     dropped > 0 && warning(`The nodes could not record ${number(dropped)} events, of any account.`),
-    events.length > 0 ? table(heads, events.map(row)) : aside("No events are on record."),
+    events.length > 0 ? table(heads, events.map(row)) : aside(none),
     more && aside("These are the newest. Narrow the search, or use `candor user history`."),
   ];
 }

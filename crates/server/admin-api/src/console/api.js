@@ -27,15 +27,16 @@
  * @typedef {{operations: (Timing & {operation: string})[], nodes: (Timing & {node: number})[],
  *   unanswered: number[]}} Timings
  * @typedef {{mailbox_count: number, mailboxes: {address: string, database: number, reason: string}[]}} Quarantine
- * @typedef {{time: string, node: number, database: number, page: ?number, file: string, kind: string,
+ * @typedef {{time: string, node: number, disk: string, database: number, page: ?number, file: string, kind: string,
  *   source: ?string, took_ms: number, detail: ?string}} Incident
- * @typedef {{incidents: Incident[], more: boolean, unanswered: number[]}} Incidents
+ * @typedef {{incidents: Incident[], more: boolean, unanswered: number[], garbled: number,
+ *   dropped: number}} Incidents
  * @typedef {{address: string, database: number, available: boolean, messages: ?number, bytes: ?number,
  *   suspended: ?boolean, quota_bytes: ?number, first_address?: string}} User
  * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
  *   & Record<string, unknown>} AccountEvent
  * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,
- *   dropped: number}} AccountHistory
+ *   garbled: number, dropped: number}} AccountHistory
  */
 
 const TOKEN_KEY = "candor-token";

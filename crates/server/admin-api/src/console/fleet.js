@@ -1,6 +1,6 @@
-// The fleet's page, and the list of the disks' faults.
+// The fleet's page.
 
-import { aside, element, fact, missing, moment, number, show, size, table, warning } from "./view.js";
+import { aside, element, fact, missing, number, show, size, table } from "./view.js";
 
 /** @typedef {import("./api.js").Overview} Overview */
 /** @typedef {import("./api.js").Member} Member */
@@ -129,20 +129,4 @@ export function quarantine({ mailboxes, mailbox_count }) {
   const rows = mailboxes.slice(0, MAX_ROWS).map((it) => [it.address, it.database, it.reason]);
   const heading = element("h2", "", `Mailboxes in quarantine: ${number(mailbox_count)}`);
   return mailbox_count > 0 ? [heading, table(["Address", "Database", "Why"], rows)] : [];
-}
-
-/** @param {import("./api.js").Incidents} found */
-export function incidents({ incidents, more, unanswered }) {
-  const rows = incidents.map((it) => {
-    const isPage = typeof it.page === "number";
-    const repair = it.source ? `from ${it.source}, in ${number(it.took_ms)} ms` : isPage && "NO SOURCE";
-    return [moment(it.time), it.node, it.database, isPage ? `page ${it.page}` : it.file, it.kind, it.detail ?? repair];
-  });
-  const heads = ["Time (UTC)", "Node", "Database", "Place", "Kind", "Repair"];
-  const scope = unanswered.length > 0 ? " on the other nodes" : "";
-  return [
-    missing(unanswered),
-    more && warning("There are older faults, perhaps of other disks. See `candor incidents --limit`."),
-    rows.length > 0 ? table(heads, rows) : aside(`No faults are on record${scope}.`),
-  ];
 }

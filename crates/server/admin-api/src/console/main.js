@@ -2,7 +2,9 @@
 
 import { account, history, restrictions } from "./account.js";
 import { ask, token } from "./api.js";
-import { chooseNode, incidents, quarantine, showOverview, waits } from "./fleet.js";
+import { faults, faultsPath, PAGE_ROWS } from "./faults.js";
+import { chooseNode, quarantine, showOverview, waits } from "./fleet.js";
+import { deliversId, follow, LATER_KINDS } from "./trail.js";
 import { aside, byId, cause, element, field, show, warning } from "./view.js";
 
 const PAGES = ["fleet", "incidents", "account"];
@@ -14,6 +16,10 @@ const OVERDUE_AFTER_MS = 3000;
 
 /** Rises when the page changes, which ends the old page's polls and discards their answers. */
 let visit = 0;
+/** Rises with each look-up, and discards the answers to the last. A change of page does not. */
+let lookUps = 0;
+/** @type {import("./faults.js").Filter} */
+let faultFilter = { node: "", disk: "", skip: 0 };
 /** @type {import("./api.js").Overview | undefined} */
 let fleet;
 
@@ -23,6 +29,7 @@ function open() {
   document.title = "Candor";
   byId("overview").className = "stale";
   show("verdict");
+  show("silence");
   const page = token.isSet() && (PAGES.find((it) => location.hash === `#${it}`) ?? "fleet");
   byId("sign-in").hidden = Boolean(page);
   byId("menu").hidden = !page;
@@ -32,11 +39,11 @@ function open() {
     poll(OVERVIEW_EVERY_MS, loadOverview);
     poll(SURVEY_EVERY_MS, () => load("waits", "timings", waits));
     poll(SURVEY_EVERY_MS, loadQuarantine);
-  } else if (page === "incidents") {
-    poll(SURVEY_EVERY_MS, () => load("incident-list", "incidents", incidents));
-  } else {
-    field(page ? "address" : "token").focus();
+  } else if (page) {
+    poll(OVERVIEW_EVERY_MS, () => checkNode(`${page}-page`));
   }
+  if (page === "incidents") poll(SURVEY_EVERY_MS, loadFaults);
+  if (page === "account" || !page) field(page ? "address" : "token").focus();
 }
 
 /** @type {(pauseMs: number, refresh: () => Promise<void>) => Promise<void>} */
@@ -47,28 +54,70 @@ async function poll(pauseMs, refresh) {
   }
 }
 
-/** @type {(id: string, path: string, draw: (answer: any) => import("./view.js").Content[]) => Promise<void>} */
-async function load(id, path, draw) {
-  const mine = visit;
-  const content = await ask(path).then(draw, (error) => [warning(cause(error))]);
-  if (mine === visit) show(id, ...content);
+/** @typedef {(answer: any) => import("./view.js").Content[]} Draw */
+
+/** @type {(id: string, answer: Promise<any>, draw: Draw, isWanted: () => boolean) => Promise<void>} */
+async function showAnswer(id, answer, draw, isWanted) {
+  const content = await answer.then(draw, (error) => [warning(cause(error))]);
+  if (isWanted()) show(id, ...content);
 }
 
-async function loadOverview() {
-  const [mine, wasQuarantined] = [visit, isQuarantined()];
+/** @type {(id: string, path: string, draw: Draw) => Promise<void>} */
+function load(id, path, draw) {
+  const mine = visit;
+  return showAnswer(id, ask(path), draw, () => mine === visit);
+}
+
+/**
+ * Fades `place` while the node gives no answer, and says so in `notice`.
+ * @type {(path: string, place: string, notice: string) => Promise<any>}
+ */
+async function askOrFade(path, place, notice) {
+  const mine = visit;
   const fade = (/** @type {unknown} */ why) => {
     if (mine !== visit) return;
     document.title = "Candor: no answer";
-    byId("overview").className = "stale";
-    show("verdict", element("h1", "marked", `Out of date: ${cause(why)}. Try another node's console.`));
+    byId(place).className = "stale";
+    show(notice, element("h1", "marked", `Out of date: ${cause(why)}. Try another node's console.`));
   };
   const overdue = setTimeout(fade, OVERDUE_AFTER_MS, "the node does not answer");
-  const answer = await ask("overview").catch(fade);
+  const answer = await ask(path).catch(fade);
   clearTimeout(overdue);
-  if (!answer || mine !== visit) return;
+  if (!answer || mine !== visit) return undefined;
+  byId(place).className = "";
+  return answer;
+}
+
+/**
+ * For the pages that ask seldom or wait long. It also finds out that the token has been revoked.
+ * @param {string} place
+ */
+async function checkNode(place) {
+  if (!(await askOrFade("token", place, "silence"))) return;
+  document.title = "Candor";
+  show("silence");
+}
+
+async function loadOverview() {
+  const wasQuarantined = isQuarantined();
+  const answer = await askOrFade("overview", "overview", "verdict");
+  if (!answer) return;
   showOverview((fleet = answer));
-  byId("overview").className = "";
   if (isQuarantined() !== wasQuarantined) loadQuarantine();
+}
+
+function loadFaults() {
+  return load("incident-list", faultsPath(faultFilter), (found) => {
+    field("newer").disabled = faultFilter.skip === 0;
+    field("older").disabled = found.incidents.length < PAGE_ROWS;
+    return faults(found, faultFilter);
+  });
+}
+
+/** @param {Partial<import("./faults.js").Filter>} change */
+function filterFaults(change) {
+  faultFilter = { ...faultFilter, ...change };
+  open();
 }
 
 const isQuarantined = () => Boolean(fleet?.problems.some((it) => it.kind === "quarantine"));
@@ -78,26 +127,51 @@ async function loadQuarantine() {
 }
 
 function lookUp() {
-  visit += 1;
+  const mine = (lookUps += 1);
+  const isWanted = () => mine === lookUps;
   const [address, contains] = [field("address").value.trim(), field("contains").value.trim()];
   show("history");
   show("restrictions");
   if (!address.includes("@")) return show("user", warning("An address has the form name@domain."));
   const path = `users/${encodeURIComponent(address)}`;
   show("user", aside("Looking…"));
-  load("user", path, account);
-  loadRestrictions(path);
-  load("history", `${path}/history?${new URLSearchParams(contains ? { contains } : {})}`, history);
+  showAnswer("user", ask(path), account, isWanted);
+  loadRestrictions(path, isWanted);
+  showAnswer("history", findEvents(path, contains), (found) => history(found, Boolean(contains)), isWanted);
 }
 
-/** @param {string} path The account's. Only an admin may see its hold. */
-async function loadRestrictions(path) {
-  const mine = visit;
+/**
+ * A search for a Message-ID also finds what became of the message after its delivery.
+ * @type {(path: string, contains: string) => Promise<import("./api.js").AccountHistory>}
+ */
+async function findEvents(path, contains) {
+  /** @type {(query: Record<string, string>) => Promise<import("./api.js").AccountHistory>} */
+  const find = (query) => ask(`${path}/history?${new URLSearchParams(query)}`);
+  const found = await find(contains ? { contains } : {});
+  const deliveries = found.events.filter((it) => contains && deliversId(it, contains));
+  const since = deliveries.at(-1)?.time;
+  if (!since) return found;
+  const pages = await Promise.all(LATER_KINDS.map((event) => find({ event, since, limit: "1000" })));
+  const later = pages.flatMap((it) => it.events);
+  const trail = follow(deliveries, later).filter((it) => !found.events.some((known) => known.id === it.id));
+  return {
+    ...found,
+    events: [...found.events, ...trail].sort((a, b) => b.time.localeCompare(a.time)),
+    more: [found, ...pages].some((it) => it.more),
+    unanswered: [...new Set([found, ...pages].flatMap((it) => it.unanswered))],
+  };
+}
+
+/**
+ * @param {string} path The account's. Only an admin may see its hold.
+ * @param {() => boolean} isWanted
+ */
+async function loadRestrictions(path, isWanted) {
   const askIfPossible = (/** @type {string} */ it) => ask(it).catch(() => undefined);
   const [user, lost, holder] = await Promise.all([path, "quarantine", "token"].map(askIfPossible));
   const hold = user && ["admin", "operator"].includes(holder?.role) && (await askIfPossible(`${path}/hold`));
   const alias = !user && (await askIfPossible(path.replace("users/", "aliases/")));
-  if (mine !== visit) return;
+  if (!isWanted()) return;
   if (alias) show("restrictions", warning(`That is an alias. Its events are those of ${alias.account}.`));
   if (user) show("restrictions", ...restrictions(user, lost, typeof hold?.since_unix_seconds === "number"));
 }
@@ -111,15 +185,24 @@ function signIn() {
   open();
 }
 
+/** Empties every page, and discards the answers that are on their way. */
+function forgetAnswers() {
+  [visit, lookUps] = [visit + 1, lookUps + 1];
+  [fleet, faultFilter] = [undefined, { node: "", disk: "", skip: 0 }];
+  for (const place of document.querySelectorAll("[data-answer]")) place.replaceChildren();
+  for (const input of document.querySelectorAll("input")) input.value = "";
+}
+
 /** The next token must see nothing that this one has asked for. */
 function signOut() {
   token.forget();
-  fleet = undefined;
-  for (const place of document.querySelectorAll("[data-answer]")) place.replaceChildren();
-  for (const input of document.querySelectorAll("input")) input.value = "";
+  forgetAnswers();
   open();
 }
 
+// The browser may keep a page that is left, and show it again after a sign-out in another.
+addEventListener("pagehide", forgetAnswers);
+addEventListener("pageshow", ({ persisted }) => persisted && open());
 addEventListener("hashchange", open);
 addEventListener("submit", (event) => event.preventDefault());
 addEventListener("refused", () => {
@@ -130,6 +213,11 @@ addEventListener("refused", () => {
 addEventListener("visibilitychange", () => (document.title = "Candor"));
 byId("sign-in").addEventListener("submit", signIn);
 byId("look-up").addEventListener("submit", lookUp);
+byId("fault-filter").addEventListener("submit", () =>
+  filterFaults({ node: field("fault-node").value, disk: field("fault-disk").value.trim(), skip: 0 }),
+);
+byId("newer").addEventListener("click", () => filterFaults({ skip: Math.max(0, faultFilter.skip - PAGE_ROWS) }));
+byId("older").addEventListener("click", () => filterFaults({ skip: faultFilter.skip + PAGE_ROWS }));
 byId("sign-out").addEventListener("click", signOut);
 byId("racks").addEventListener("click", ({ target }) => {
   const id = target instanceof Element && target.closest("button")?.dataset.node;

@@ -18,12 +18,14 @@ macro_rules! served {
     };
 }
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/console", "html", include_str!("index.html")),
     served!("style.css", "css"),
     served!("main.js", "javascript"),
     served!("account.js", "javascript"),
     served!("api.js", "javascript"),
+    served!("faults.js", "javascript"),
+    served!("trail.js", "javascript"),
     served!("fleet.js", "javascript"),
     served!("view.js", "javascript"),
 ];

@@ -44,6 +44,7 @@ pub struct Events {
     host: Host,
     overseer: Overseer,
     pub(crate) recorder: Recorder,
+    oauth_keys: Option<candor_auth::oauth::Keys>,
     data_folder: Arc<Path>,
     disk_jobs: Arc<Semaphore>,
     erasures: Arc<erasures::Owed>,
@@ -81,12 +82,14 @@ impl Events {
         service: &HostService,
         overseer: Overseer,
         recorder: Recorder,
+        oauth_keys: Option<candor_auth::oauth::Keys>,
         data_folder: &Path,
     ) -> Self {
         let events = Self {
             host: service.host.clone(),
             overseer,
             recorder,
+            oauth_keys,
             data_folder: data_folder.into(),
             disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
             erasures: Arc::default(),

@@ -22,6 +22,10 @@ pub struct NodeTroubles {
     pub broken_databases: Vec<DatabaseId>,
     /// See `Host::disks_that_kept_lying`.
     pub disks_that_kept_lying: Vec<DiskNumber>,
+    /// Why it lacks the OAuth issuer's keys.
+    pub oauth_problem: Option<String>,
+    /// Since it started, also in the copies that it no longer has.
+    pub pages_repaired: u64,
 }
 
 impl Events {
@@ -31,6 +35,8 @@ impl Events {
             stuck_disks: self.host.stuck_disks(),
             broken_databases: self.host.databases_broken_within(BROKEN_SHOWN_FOR),
             disks_that_kept_lying: self.host.disks_that_kept_lying(),
+            oauth_problem: self.oauth_keys.as_ref().and_then(|it| it.problem()),
+            pages_repaired: self.host.pages_repaired(),
         }
     }
 

@@ -120,6 +120,7 @@ impl Overview {
         let archive = cluster::archive(&status, &mut problems);
         let mut nodes = nodes::rows(&status, &mut problems);
         disks::name_emptied_liars(&supplement.troubles, &mut nodes, &mut problems);
+        nodes::add_own_reports(&supplement.troubles, &mut nodes, &mut problems);
         disks::raise_stuck(&supplement.troubles, &mut problems);
         databases::add_problems(&status, &mut problems);
         problems.sort_by_key(|it| (it.severity, it.kind));

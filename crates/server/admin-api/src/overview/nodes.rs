@@ -10,6 +10,7 @@ use super::Severity::{Attention, Note};
 use super::databases::describe_set_aside;
 use super::disks::{self, DiskRow, HeldCopy, PageCounts};
 use super::{Problem, ProblemKind};
+use crate::events::troubles::NodeTroubles;
 use crate::status::{ClusterStatus, NodeStatus};
 use crate::words::{count, name_nodes};
 
@@ -64,6 +65,27 @@ pub(super) fn rows(status: &ClusterStatus, problems: &mut Vec<Problem>) -> Vec<N
         }
     };
     status.nodes.iter().map(row).collect()
+}
+
+/// Adds what only each node itself knows.
+pub(super) fn add_own_reports(
+    troubles: &BTreeMap<NodeId, NodeTroubles>,
+    nodes: &mut [NodeRow],
+    problems: &mut Vec<Problem>,
+) {
+    for node in nodes {
+        let Some(own) = troubles.get(&node.id) else {
+            continue;
+        };
+        // The row has counted only the copies that the node still has.
+        let elsewhere = own.pages_repaired.saturating_sub(node.pages.pages_repaired);
+        node.pages.pages_repaired += elsewhere;
+        node.pages.pages_detected += elsewhere;
+        if let Some(problem) = &own.oauth_problem {
+            let text = format!("Node {}: {problem}", node.id);
+            problems.push(Problem::new(Attention, ProblemKind::OauthKeys, text).on(node.id));
+        }
+    }
 }
 
 fn of_node(node: &NodeStatus, copies: &[HeldCopy]) -> Vec<Problem> {

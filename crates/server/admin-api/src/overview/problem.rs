@@ -58,6 +58,7 @@ pub enum ProblemKind {
     OldCopies,
     Archive,
     Growth,
+    OauthKeys,
     /// One that only a later release knows.
     #[serde(other)]
     Other,

@@ -18,10 +18,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::BadSetting;
-use keys::{Key, Keys, Source};
+pub use keys::Keys;
+use keys::{Key, Source};
 
 /// By so much may our clock and the issuer's differ.
 const CLOCK_LEEWAY_SECONDS: u64 = 5;
+/// What says whether `email` is verified: in OpenID Connect, and in Microsoft's Entra ID.
+const VERIFICATION_CLAIMS: [&str; 2] = ["email_verified", "xms_edov"];
+/// Web firewalls refuse a request that has none.
+const USER_AGENT: &str = concat!("candor/", env!("CARGO_PKG_VERSION"));
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -127,7 +132,10 @@ impl Settings {
             return Err(Rejection::Invalid("it lacks the scope"));
         }
         // Where users may type any address into their profile, this is all that tells.
-        if self.address_claim == "email" && !is_true_or_absent(&claims["email_verified"]) {
+        let is_verified = VERIFICATION_CLAIMS
+            .iter()
+            .all(|it| is_true_or_absent(&claims[it]));
+        if self.address_claim == "email" && !is_verified {
             return Err(Rejection::Invalid("its address is not verified"));
         }
         let address = claims[&self.address_claim].as_str().map(String::from);
@@ -166,7 +174,9 @@ impl Issuer {
         settings.check()?;
         let source = match &settings.keys_url {
             Some(url) => {
-                let client = reqwest::Client::builder().redirect(Policy::none());
+                let client = reqwest::Client::builder()
+                    .user_agent(USER_AGENT)
+                    .redirect(Policy::none());
                 let client = client.no_proxy().tls_backend_preconfigured(tls).build();
                 let client = client.map_err(|error| BadSetting(error.to_string()))?;
                 Source::Url(client, url.clone())
@@ -180,6 +190,10 @@ impl Issuer {
         signatures::install();
         let keys = Keys::follow(source);
         Self { settings, keys }
+    }
+
+    pub fn keys(&self) -> &Keys {
+        &self.keys
     }
 
     /// `unix_seconds` is the present time.

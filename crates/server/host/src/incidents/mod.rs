@@ -69,6 +69,7 @@ pub(crate) struct Recorder {
     /// Boxed, since all its slots take memory from the start.
     queue: SyncSender<Box<Entry>>,
     dropped: Arc<AtomicU64>,
+    pages_repaired: AtomicU64,
     disks: DiskPaths,
 }
 
@@ -103,6 +104,7 @@ impl Recorder {
         Self {
             queue,
             dropped,
+            pages_repaired: AtomicU64::default(),
             disks,
         }
     }
@@ -115,6 +117,8 @@ impl Recorder {
     }
 
     pub fn incident(&self, incident: Box<Incident>) {
+        let is_repaired = incident.source.is_some() && !incident.is_given_up;
+        (self.pages_repaired).fetch_add(is_repaired.into(), Ordering::Relaxed);
         self.push(Entry::Incident(Timestamp::now(), incident));
     }
 
@@ -144,6 +148,13 @@ impl Recorder {
                 _ => drop(self.dropped.fetch_add(1, Ordering::Relaxed)),
             }
         }
+    }
+}
+
+impl crate::Host {
+    /// Since the node started, also in the copies that it no longer has.
+    pub fn pages_repaired(&self) -> u64 {
+        self.0.recorder.pages_repaired.load(Ordering::Relaxed)
     }
 }
 

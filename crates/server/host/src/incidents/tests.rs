@@ -157,6 +157,10 @@ fn a_stuck_writer_makes_copies_drop_records_and_not_wait() {
     is_stuck.recv().unwrap();
     (0..QUEUE_ENTRIES + 9).for_each(|_| recorder.incident(incident(1)));
     assert_eq!(recorder.dropped(), 9);
+    assert_eq!(
+        recorder.pages_repaired.load(Ordering::Relaxed),
+        QUEUE_ENTRIES as u64 + 9
+    );
     // Lest the writer fill a folder that is being deleted.
     std::mem::forget(release);
 }

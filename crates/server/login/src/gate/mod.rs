@@ -223,7 +223,7 @@ impl<Service: MailService> Visitor<Service> {
 impl<Service: MailService> Login for Visitor<Service> {
     async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
         (self.account_name, self.master_name) = (None, None);
-        let mut attempt = recording::Attempt::begin(&claim);
+        let mut attempt = recording::Attempt::begin(matches!(claim, Claim::Token { .. }));
         let (gate, began) = (&self.gate, Instant::now());
         self.last_login = Some(began);
         let entry = gate.check(self.client(), claim, &mut attempt.known).await;
@@ -235,6 +235,16 @@ impl<Service: MailService> Login for Visitor<Service> {
             sleep_until(began + FAILURE_TIME).await;
         }
         result
+    }
+
+    async fn refuse_malformed(&mut self, is_token: bool) {
+        (self.account_name, self.master_name) = (None, None);
+        self.last_login = Some(Instant::now());
+        recording::Attempt::begin(is_token).record_malformed(&self.describe_client());
+        // Like any other failure, or one client could fill the log with these events.
+        if self.gate.delays_failures {
+            tokio::time::sleep(FAILURE_TIME).await;
+        }
     }
 
     fn name_app(&mut self, app: &str) {

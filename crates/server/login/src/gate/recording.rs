@@ -3,7 +3,7 @@
 use candor_events::timings::{self, Operation};
 use candor_events::{Client, Event, EventId, Kind, Outcome};
 use candor_mail::Address;
-use candor_protocol::{Claim, Denial};
+use candor_protocol::Denial;
 use tokio::time::Instant;
 
 use super::Holder;
@@ -16,13 +16,9 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn begin(claim: &Claim) -> Self {
-        let method = match claim {
-            Claim::Password { .. } => "password",
-            Claim::Token { .. } => "token",
-        };
+    pub fn begin(is_token: bool) -> Self {
         Self {
-            method,
+            method: if is_token { "token" } else { "password" },
             began: Instant::now(),
             known: None,
         }
@@ -38,8 +34,27 @@ impl Attempt {
             Err(Denial::NotMaster) => (Outcome::Refused, Some("may not act as that user")),
             Err(Denial::Unavailable) => (Outcome::TryAgain, None),
         };
-        timings::note(Operation::Login, outcome, self.began.elapsed());
         let account = result.as_ref().ok().map(|it| &it.0).or(self.known.as_ref());
+        self.write(client, account, outcome, reason);
+    }
+
+    pub fn record_malformed(self, client: &Client) {
+        self.write(
+            client,
+            None,
+            Outcome::Refused,
+            Some("malformed, or the name is no address"),
+        );
+    }
+
+    fn write(
+        &self,
+        client: &Client,
+        account: Option<&Address>,
+        outcome: Outcome,
+        reason: Option<&'static str>,
+    ) {
+        timings::note(Operation::Login, outcome, self.began.elapsed());
         candor_events::record(Event {
             id: EventId::draw(),
             account: account.map(Address::as_str),

@@ -37,7 +37,7 @@ pub async fn log_in(
             return Err(Failure::No("CANNOT", "That mechanism is not offered"));
         }
     };
-    let outcome = async { login.check(claim?).await }.await;
+    let outcome = mechanism.check(claim, login).await;
     if let Some(text) = outcome
         .as_ref()
         .err()
