@@ -428,6 +428,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `test_filing_and_redirects_under_kills` allows a marked repeat for each of its four kills, and no longer one for each try of the delivery | The sender that can die is now the active's node. At most one may be unmarked, as before. **Less strict** for a message that was delivered at the first try. **Nobody else has checked this** |
 | The two tests of mail that bounced after its redirect now demand `250` at once. In the first, the rival message gets `552` | They were expected failures. The message has taken its room before it leaves. **Nobody else has checked this** |
 | `test_sieve_upgrade` gave way to `test_delivery_upgrade`. Tests that needed an unknown extension use `editheader` | `enotify` is the only extension that now waits for a level. **Nobody else has checked this** |
+| `test_content` lets three multiparts without parts differ from Dovecot's in their structure and in part 1 | Dovecot hides their text. They must differ, and all else must still agree. **Nobody else has checked this** |
 | Two of Dovecot's recorded answers, for a multipart without parts and one without a `boundary`, are no longer compared | [Dovecot hides their text](hidden-text.md). `a_multipart_without_parts_is_one_text` has both cases. **Nobody else has checked this** |
 
 ## Disks in memory, and faults that prove themselves

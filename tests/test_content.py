@@ -15,6 +15,7 @@ from harness.system import peak_memory_bytes
 USER = address(0)
 NO_BLANK_LINE = "RFC 3501 6.4.5: no blank line is fetched from a message that has none"
 INVENTED = "RFC 3501 7.4.2: an envelope is what the header says; Dovecot adds what it does not say"
+HIDES_THE_TEXT = (("BODY ", "BODYSTRUCTURE", "BODY[1", "BINARY[1", "BINARY.SIZE[1"), "its only part is empty, so no app shows the text")
 # For each message, the start of the items in which Dovecot is wrong, and why.
 DOVECOT_IS_WRONG = {
     "no body": ("BODY[HEADER.FIELDS (", NO_BLANK_LINE),
@@ -24,6 +25,9 @@ DOVECOT_IS_WRONG = {
     "type without a subtype": (("BODY ", "BODYSTRUCTURE"), "RFC 2045 5.2: it means text/plain"),
     "RFC 2231 of both kinds": (("BODY ", "BODYSTRUCTURE"), "RFC 2231 4: `o*` has no number"),
     "enclosed header cut by a boundary": (("BODY", "BINARY"), "RFC 2046 5.1.1: the CRLF is the boundary's"),
+    "no boundary parameter": HIDES_THE_TEXT,
+    "boundary never used": HIDES_THE_TEXT,
+    "only the last boundary": HIDES_THE_TEXT,
     "CR before a line break": ("", "RFC 3501 6.3.11: it is the message's, and Dovecot drops it"),
     "base64 padded midway": ("BINARY", "RFC 2045 6.8: padding is no error, at most the end"),
     "unknown encoding": (("BINARY[2", "BINARY.SIZE[2"), "RFC 3516 4.3: only that part is refused"),
