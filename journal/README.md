@@ -68,6 +68,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [What no design keeps](what-no-design-keeps.md) | The arguments behind the fault model |
 | [Rolling upgrades](rolling-upgrades.md) | A level that only `upgrade finish` raises |
 | [The lowest level that is served](lowest-served-level.md) | Older clusters are raised to level 5 first, and the older writers are gone |
+| [What a migration remembers](a-key-for-each-uidvalidity.md) | A key for each UIDVALIDITY, with its sample and its highest MODSEQ |
 | [Noticing a sick node sooner](noticing-sooner.md) | A run of waits three times as long as any of late |
 | [Clean stops](clean-stops.md) | The active leaves word of its log's end |
 | [Reads in one round trip](reads-in-one-round-trip.md) | The asker fetches the acker's word itself |

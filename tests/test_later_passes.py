@@ -1,6 +1,5 @@
 """A later pass brings back nothing that was deleted, under a name or a number by which it is still known."""
 
-import unittest
 
 from harness import mail
 from harness.cluster import PASSWORD
@@ -79,7 +78,6 @@ class Folders(Moving):
         self.assertEqual(len(session.bodies("Junk")), 1)
         self.assertNotIn(b"\\Junk", session.ok('LIST "" Junk').untagged[0])
 
-    @unittest.expectedFailure
     def test_a_new_one_keeps_its_uidvalidity_after_one_of_very_many_was_deleted(self):
         source = self.dovecot()
         old = source.imap(USER)

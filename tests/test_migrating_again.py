@@ -1,7 +1,6 @@
 """An account that is added again and migrated from another source shows no old UID for other mail."""
 
 import os
-import unittest
 
 from harness.accounts import AccountSteps, maildir
 from harness.case import ClusterCase
@@ -93,7 +92,6 @@ class TwoSources(AccountSteps, ClusterCase):
         self.order("migrate", ANN, "--from", other, "--never-served")
         self.assertEqual(self.validity(ANN), VALIDITY)
 
-    @unittest.expectedFailure
     def test_a_rehearsal_leaves_sixty_folders_their_values(self) -> None:
         self.start(databases=1, users=1).wait_healthy()
         values = {f"F{number}": VALIDITY + number for number in range(1, 61)}

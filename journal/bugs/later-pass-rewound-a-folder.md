@@ -14,4 +14,4 @@ With other changes `--replace` keeps the value, since the MODSEQs go on rising.
 
 **Test.** `test_later_passes.Folders`.
 
-**What the tester of this fix found.** Each pass moves the folder's recorded MODSEQ up, so a pass with `--replace` hides earlier changes from the rule, and MODSEQs can still fall. They also fall if a Maildir's account is deleted and migrated over IMAP. And renaming over 64 folders after the cut-over now spends every value, so later folders are renumbered without need. None of these has had an attempt.
+**What the tester of this fix found.** Each pass moves the folder's recorded MODSEQ up, so a pass with `--replace` hides earlier changes from the rule, and MODSEQs can still fall. They also fall if a Maildir's account is deleted and migrated over IMAP. And renaming over 64 folders after the cut-over now spends every value, so later folders are renumbered without need. These were [mended later](../a-key-for-each-uidvalidity.md).

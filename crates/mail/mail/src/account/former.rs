@@ -9,6 +9,7 @@ use crate::account::{accounts, graveyard};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
 use crate::schema::{Former, LastValidity, Line, Listing, Spent, records};
+use crate::transfer::validity_keys::{MAX_KEYS_OF_AN_ADDRESS, ValidityKeys};
 use crate::{Access, Account, AccountId, Address, Incarnation, Revival, UidValidity};
 
 /// With this limit the record never spills.
@@ -91,6 +92,35 @@ fn put(pages: &mut dyn WritePages, address: &Address, former: &mut Former) -> Re
     )
 }
 
+/// The record with all that its keys say, for a move to another database.
+pub(crate) fn for_move(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Former>> {
+    let mut former = find(pages, address)?;
+    if let Some(Former { spent, .. }) = &mut former
+        && replace(&mut spent.keys, 0) > 0
+    {
+        ValidityKeys::of_address(address).add_all_to(pages, spent)?;
+    }
+    Ok(former)
+}
+
+/// Stores what [`for_move`] has given.
+pub(crate) fn adopt(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    mut former: Former,
+) -> Result<()> {
+    let keys = ValidityKeys::of_address(address);
+    keys.delete_all(pages)?;
+    keys.take_in(pages, &mut former.spent, MAX_KEYS_OF_AN_ADDRESS)?;
+    put(pages, address, &mut former)
+}
+
+/// For an address that has moved away.
+pub(crate) fn erase(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    ValidityKeys::of_address(address).delete_all(pages)?;
+    records::delete(pages, graveyard::TREE, &graveyard::former_key(address))
+}
+
 pub(crate) fn spent(pages: &mut dyn ReadPages, address: &Address) -> Result<Spent> {
     Ok(find(pages, address)?.map(|it| it.spent).unwrap_or_default())
 }
@@ -159,6 +189,7 @@ pub(crate) fn remember(
     let mut before: Former = find(pages, address)?.map_or_else(records::blank, Ok)?;
     before.turn_to(AccountId::of(&listing));
     before.spent.inherit(pages, &listing, timeline)?;
+    ValidityKeys::of_address(address).take_in(pages, &mut before.spent, MAX_KEYS_OF_AN_ADDRESS)?;
     let mut former = Former {
         line: before.line,
         earlier_lines: before.earlier_lines,

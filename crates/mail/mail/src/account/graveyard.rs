@@ -6,6 +6,7 @@
 //! 0, 0           the count of skips that this id has heeded, from level 5 on. It lies in the same page
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
+//! 3, hash of an address u64, ...   the UIDVALIDITYs of its deleted accounts: see `transfer::validity_keys`
 //! 8              the seconds that the database has been served, as `transfer::expiry` counts them
 //! 9, hour u64, address   (empty) an account with hidden mail that is due by then
 //! 16             the table of slots, once more: see `handover::table`
@@ -35,6 +36,7 @@ pub(crate) const TREE: Tree = Tree::fixed(2);
 pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
 pub(crate) const GRAVE: u8 = 1;
 pub(crate) const FORMER: u8 = 2;
+pub(crate) const VALIDITIES: u8 = 3;
 const HEEDED_SKIPS: &[u8] = &[0, 0];
 pub(crate) const SERVED: &[u8] = &[8];
 pub(crate) const DUE: u8 = 9;

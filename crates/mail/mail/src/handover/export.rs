@@ -13,7 +13,7 @@ use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop, Time};
 use crate::schema::records::Stored;
-use crate::schema::{Former, LastValidity, keys, records};
+use crate::schema::{LastValidity, keys, records};
 use crate::transfer::expiry;
 use crate::{AccountHead, Address, Export, Exported, FolderId, MAX_COPIED_ROWS};
 use crate::{Refusal, RowVersion, Slot, SlotRange, UsedIds};
@@ -138,8 +138,7 @@ fn served(pages: &mut dyn ReadPages, mut slots: SlotRange) -> Result<SlotRange> 
 }
 
 fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<AccountHead> {
-    let mut former =
-        records::get::<Former>(pages, graveyard::TREE, &graveyard::former_key(address))?;
+    let mut former = crate::account::former::for_move(pages, address)?;
     let mut listing = directory::find_any(pages, address)?;
     let alias = listing.take_if(|it| it.alias.is_some());
     if let Some(former) = former.as_mut().filter(|_| listing.is_none()) {

@@ -100,7 +100,7 @@ fn adopt(
         if let Some(last) = &mut former.last_validity {
             last.stamp = timeline;
         }
-        records::put(pages, graveyard::TREE, &key, &former)?;
+        crate::account::former::adopt(pages, address, former)?;
     }
     let Some(mut listing) = listing else {
         return Ok(());

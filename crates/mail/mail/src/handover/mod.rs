@@ -13,7 +13,6 @@ use candor_tree::Tree;
 
 use crate::account::{directory, disk_space, doubt, graveyard};
 use crate::job::{Result, Stop, Time};
-use crate::schema::records;
 use crate::{Address, FolderId, HandoverStep, MAX_PURGED_ACCOUNTS, Refusal, SlotOrder, StaleOrder};
 
 impl From<StaleOrder> for Stop {
@@ -82,6 +81,6 @@ fn erase(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
     }
     crate::outbox::schedule::remove_all_of(pages, address)?;
     crate::tails::worklist::remove(pages, address)?;
-    records::delete(pages, graveyard::TREE, &graveyard::former_key(address))?;
+    crate::account::former::erase(pages, address)?;
     directory::delete(pages, address)
 }

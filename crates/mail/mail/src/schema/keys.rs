@@ -36,6 +36,7 @@
 //! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
 //! 33, hash of a message              a note that `database put-back` has put it back: timeline << 32 | folder
+//! 34, UIDVALIDITY u32, ...           what has been shown under it: see `transfer::validity_keys`
 //! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, or a legal hold has kept
 //! 41                                 Arrivals: when mail came into Trash and Junk
 //! 42, folder u32                     a note that mail has expired from it
@@ -77,6 +78,7 @@ pub(crate) const OUTBOX: u8 = 22;
 const UIDLS: u8 = 23;
 pub(crate) const PAST_TRANSFERS: &[u8] = &[30];
 pub(crate) const VACATED: u8 = 31;
+pub(crate) const VALIDITIES: u8 = 34;
 const STAND_IN: u8 = 32;
 const PUT_BACK: u8 = 33;
 pub(crate) const HIDDEN: u8 = 40;

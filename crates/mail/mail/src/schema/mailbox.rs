@@ -151,6 +151,8 @@ record! {
         8 => source: Option<SourceValidity>,
         /// As the last transfer that finished it said.
         9 => has_own_modseqs: bool,
+        /// Level 6. Up to `modseq`, every MODSEQ that sessions have seen is the source's own.
+        10 => has_source_modseqs: bool,
     }
 
     #[derive(Clone, Copy, Debug, PartialEq)]
@@ -195,7 +197,7 @@ record! {
         7 => trusted_transfer: Option<TransferId>,
     }
 
-    /// UIDVALIDITYs that no transfer may bring back.
+    /// UIDVALIDITYs that no transfer may bring back. From level 6 on, the lists hold only what has no key.
     #[derive(Default)]
     struct Spent {
         1 => listed: Vec<UidValidity>,
@@ -206,6 +208,33 @@ record! {
         4 => samples: Vec<SourceSample>,
         /// Level 5. There was no room for some.
         5 => lacks_samples: bool,
+        /// Level 6. Stored only while an address moves, and otherwise on their way into keys.
+        6 => modseqs: Vec<FolderModSeqs>,
+        /// Level 6. How many keys it has in `transfer::validity_keys`.
+        7 => keys: u32,
+    }
+
+    /// Level 6. What was shown under one UIDVALIDITY and one name of a folder.
+    #[derive(Default)]
+    struct ShownFolder {
+        /// Oldest first. Their UIDVALIDITY and name are in the key, and so are zero here.
+        1 => samples: Vec<SourceSample>,
+        2 => modseqs: ShownModSeqs,
+    }
+
+    #[derive(Clone, Copy, Default, PartialEq)]
+    struct ShownModSeqs {
+        1 => highest: ModSeq,
+        /// Candor may have given some of them, so the source's do not name the same states.
+        2 => may_be_own: bool,
+    }
+
+    #[derive(Clone, Copy)]
+    struct FolderModSeqs {
+        1 => validity: UidValidity,
+        /// A hash of the folder's name.
+        2 => name: u32,
+        3 => shown: ShownModSeqs,
     }
 
     /// What a source's UIDVALIDITY stood for, in a folder that transfers have filled.
@@ -235,6 +264,8 @@ record! {
         2 => last: Option<(FolderId, UidValidity)>,
     }
 }
+
+impl super::records::Record for ShownFolder {}
 
 variants!(Phase { 1 => Discarded, 2 => Filling, 3 => Whole });
 fields!(IdsGiven { 1 => timeline, 2 => skips, 3 => last_folder, 4 => last_stored });

@@ -221,6 +221,7 @@ fn the_largest_record_of_an_address_does_not_spill() {
     };
     let mut spent = Spent::default();
     (0..1000).for_each(|it| spent.insert(UidValidity(u32::MAX - it)));
+    spent.shorten_lists();
     let mut former = Former {
         last_validity: None,
         had_aliases: true,

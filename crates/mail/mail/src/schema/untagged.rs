@@ -76,12 +76,15 @@ impl Reader<'_> {
             is_doubtful: self.take()?,
             samples: Vec::new(),
             lacks_samples: false,
+            modseqs: Vec::new(),
+            keys: 0,
         })
     }
 
     fn origin(&mut self) -> Decoded<Origin> {
         Ok(Origin {
             has_own_modseqs: false,
+            has_source_modseqs: false,
             validity: UidValidity(self.take()?),
             is_validity_shared: self.take()?,
             transfer: TransferId(self.take()?),

@@ -25,6 +25,7 @@ pub(crate) mod outbox;
 mod owners;
 mod packed;
 mod plain;
+mod refills;
 mod retention;
 mod revivals;
 mod saving_times;

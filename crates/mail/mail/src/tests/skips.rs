@@ -77,6 +77,7 @@ fn a_folder_is_stored_with_its_skips_whatever_its_origin_has() {
     };
     let origin = |source| Origin {
         has_own_modseqs: false,
+        has_source_modseqs: false,
         validity: UidValidity(7),
         is_validity_shared: false,
         transfer: TransferId(1),

@@ -46,7 +46,7 @@ impl Lone {
         folder
     }
 
-    fn modseqs(&mut self, folder: FolderId) -> Vec<(u32, u64)> {
+    pub(super) fn modseqs(&mut self, folder: FolderId) -> Vec<(u32, u64)> {
         let messages = self.fetch(ANN, list(folder, set(EVERY), ModSeq(0), 0));
         messages.iter().map(|it| (it.uid.0, it.modseq.0)).collect()
     }
@@ -56,7 +56,7 @@ impl Lone {
     }
 }
 
-fn add_one(folder: FolderId, uid: u32, modseq: u64) -> Step {
+pub(super) fn add_one(folder: FolderId, uid: u32, modseq: u64) -> Step {
     let messages = vec![(Uid(uid), ModSeq(modseq), message(5000))];
     Step::Add { folder, messages }
 }

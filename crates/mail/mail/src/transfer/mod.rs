@@ -6,9 +6,11 @@
 pub(crate) mod expiry;
 mod filling;
 pub(crate) mod hidden;
+mod modseqs;
 pub(crate) mod origin;
 pub(crate) mod past_transfers;
 mod samples;
+pub(crate) mod validity_keys;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
@@ -18,11 +20,12 @@ use crate::folder::folder_edit::FolderEdit;
 use crate::folder::rows::Rows;
 use crate::folder::{expunges, folders, names};
 use crate::job::{Result, Stop, Time};
-use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task};
+use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task, level};
 use crate::{
     Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES,
 };
 use crate::{ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+use validity_keys::{KEYS_LEVEL, ValidityKeys};
 
 pub(crate) enum Outcome {
     Answered(Box<Answer>),
@@ -155,7 +158,7 @@ impl Transfer<'_, '_> {
         let (mut validity, mut is_kept) = (validity, true);
         let (mut folder, is_empty) = (before, before.messages == 0);
         expunges::forget_all(pages, tree, &mut folder)?;
-        let (uid_next, modseq) = match before.origin.zip(last) {
+        let (uid_next, mut modseq) = match before.origin.zip(last) {
             Some((it, _)) if it.transfer == self.id && it.phase != Phase::Discarded => {
                 return Ok(());
             }
@@ -182,10 +185,10 @@ impl Transfer<'_, '_> {
             it.timeline
                 .get_or_insert(self.mailbox.arrival.timeline(self.now.timeline));
             it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
-            if before.origin.is_none() && before.uid_next > Uid(1) {
-                it.spent.insert(crate::folder::validity::original(&before));
-            }
         })?;
+        if before.origin.is_none() && before.uid_next > Uid(1) {
+            self.spend(pages, &[crate::folder::validity::original(&before)])?;
+        }
         if uid_next == Uid(1) {
             // A pass has compared a folder with the source before it discards it.
             let was_compared =
@@ -200,6 +203,14 @@ impl Transfer<'_, '_> {
             let last = &mut self.mailbox.header.last_folder;
             *last = folders::id_after(*last)?;
             (validity, is_kept) = (UidValidity(last.0), false);
+        }
+        let floor = match uid_next == Uid(1) && is_kept {
+            true => self.shown_modseqs(pages, shown, &name)?.floor(),
+            false => ModSeq(0),
+        };
+        if floor > modseq {
+            modseq = floor;
+            folder.highest_modseq = folder.highest_modseq.max(ModSeq(floor.0.saturating_add(1)));
         }
         // An open session may know UIDs that are about to name other messages.
         if folder.uid_next < before.uid_next {
@@ -222,6 +233,10 @@ impl Transfer<'_, '_> {
             is_renamed: false,
             has_own_modseqs: uid_next > Uid(1)
                 && before.origin.is_some_and(|it| it.has_own_modseqs),
+            has_source_modseqs: match uid_next {
+                Uid(1) => modseq == ModSeq(0) && level::allows(pages, KEYS_LEVEL)?,
+                _ => before.origin.is_some_and(|it| it.has_source_modseqs),
+            },
             source: Some(SourceValidity {
                 validity: shown,
                 is_kept,
@@ -247,9 +262,10 @@ impl Transfer<'_, '_> {
             || listing.timeline != Epoch(0)
             || doubt::may_lack_history(pages, &listing, self.now.timeline)?;
         let stored = listing.original_validity(validity, self.now.timeline);
-        Ok(own.contains(validity)
-            || own.contains(stored)
-            || former.contains(validity)
+        let own_keys = ValidityKeys::of_account(self.mailbox.tree()?);
+        Ok(own.contains(pages, &own_keys, validity)?
+            || own.contains(pages, &own_keys, stored)?
+            || former.contains(pages, &ValidityKeys::of_address(self.address), validity)?
             || (is_doubtful && !is_vouched_for))
     }
 
@@ -271,16 +287,18 @@ impl Transfer<'_, '_> {
         let listing = directory::require(pages, self.address)?;
         if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.now.timeline)
         {
-            Past::edit(pages, self.mailbox.tree()?, |past| {
-                past.spent.insert(origin.source_validity());
-                // An export has the folder's own.
-                past.spent.insert(origin.validity);
-            })?;
+            // An export has the folder's own.
+            self.spend(pages, &[origin.source_validity(), origin.validity])?;
         }
+        let name = self.mailbox.name_of(pages, id)?;
+        self.edit_spent(pages, |pages, spent| {
+            spent.note_modseqs(pages, &name, &before)
+        })?;
         folder.origin = Some(Origin {
             transfer: self.id,
             phase: Phase::Discarded,
             modseq: folder.highest_modseq,
+            has_source_modseqs: origin.has_source_modseqs && origin.modseq == folder.highest_modseq,
             ..origin
         });
         expunges::forget_all(pages, self.mailbox.tree()?, &mut folder)?;
@@ -308,6 +326,9 @@ impl Transfer<'_, '_> {
         folder.origin = Some(Origin {
             phase: Phase::Whole,
             has_own_modseqs,
+            has_source_modseqs: origin.has_source_modseqs
+                && !has_own_modseqs
+                && folder.highest_modseq == highest_modseq,
             uid_next: folder.uid_next,
             modseq: folder.highest_modseq,
             ..origin

@@ -5,31 +5,68 @@
 //! Apps remember that, so a folder that is filled afresh then gets another.
 //! Where the record of that may be missing, it is *doubtful*, and only an operator can say that it is not spent.
 
+use std::collections::BTreeMap;
+use std::mem::take;
+
 use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
 use candor_tree::Tree;
 
+use super::Transfer;
+use super::validity_keys::{KEY_BYTES, MAX_KEYS_OF_AN_ADDRESS, ValidityKeys};
 use crate::account::doubt;
 use crate::account::mailbox::Mailbox;
 use crate::folder::names::MAX_NAMES;
 use crate::folder::validity;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
-use crate::schema::{FolderState, Header, Listing, Origin, Past, Spent, keys, records};
+use crate::schema::keys::NameList;
+use crate::schema::{FolderState, Header, Listing, Named, Origin, Past, Spent, keys, records};
 use crate::{Phase, Uid, UidValidity};
 
-/// Keeps the record small. Beyond it, all count as spent.
-const MAX_SPENT: usize = 64;
+/// Of the values that have no key. They keep the record small. Beyond them, all values count as spent.
+const MAX_LISTED: usize = 64;
+const MAX_LISTED_SAMPLES: usize = 128;
+/// A client can spend values without end. So further keys may take only as many bytes as the quota allows for mail.
+const KEYS_BEYOND_QUOTA: u32 = MAX_KEYS_OF_AN_ADDRESS;
 
 impl Spent {
-    pub fn contains(&self, validity: UidValidity) -> bool {
-        self.is_all || self.listed.contains(&validity)
+    pub fn contains(
+        &self,
+        pages: &mut dyn ReadPages,
+        keys: &ValidityKeys,
+        validity: UidValidity,
+    ) -> Result<bool> {
+        Ok(self.is_all || self.listed.contains(&validity) || keys.is_spent(pages, validity)?)
     }
 
     pub fn insert(&mut self, validity: UidValidity) {
-        match self.listed.len() {
-            _ if self.contains(validity) => {}
-            MAX_SPENT.. => self.is_all = true,
-            _ => self.listed.push(validity),
+        self.listed.push(validity);
+    }
+
+    pub(super) fn append(&mut self, later: Self) {
+        self.is_all |= later.is_all;
+        self.is_doubtful |= later.is_doubtful;
+        self.lacks_samples |= later.lacks_samples;
+        self.listed.extend(later.listed);
+        self.samples.extend(later.samples);
+        self.modseqs.extend(later.modseqs);
+    }
+
+    /// Before it is saved, for what has got no key. What is dropped costs a folder its value, never its correctness.
+    pub fn shorten_lists(&mut self) {
+        let unkept = take(&mut self.modseqs)
+            .into_iter()
+            .filter(|it| it.shown.may_be_own);
+        self.listed.extend(unkept.map(|it| it.validity));
+        self.listed.sort_unstable_by_key(|it| it.0);
+        self.listed.dedup();
+        self.is_all |= self.listed.len() > MAX_LISTED;
+        self.listed.truncate(MAX_LISTED);
+        let samples = take(&mut self.samples);
+        let dropped = samples.len().saturating_sub(MAX_LISTED_SAMPLES);
+        self.lacks_samples |= dropped > 0;
+        for sample in &samples[dropped..] {
+            sample.add_to(&mut self.samples);
         }
     }
 
@@ -49,19 +86,26 @@ impl Spent {
         let mut read = || {
             let past = Past::read(pages, tree)?;
             let was_live = past.is_cut_over;
-            let spent = past.spent_in(listing.arrival.timeline(timeline));
-            self.is_all |= spent.is_all;
-            self.is_doubtful |= spent.is_doubtful;
-            self.take_samples_of(&spent);
-            for stored in spent.listed {
-                self.insert(stored);
-                self.insert(listing.validity(stored, timeline));
-            }
+            let mut spent = past.spent_in(listing.arrival.timeline(timeline));
+            ValidityKeys::of_account(tree).add_all_to(pages, &mut spent)?;
+            let shown = spent
+                .listed
+                .iter()
+                .map(|&it| listing.validity(it, timeline));
+            self.listed.extend(shown);
+            self.append(spent);
+            let names = names_by_id(pages, tree)?;
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
                 let is_shifted =
                     |it: Origin| it.renumbered_from().is_none() && it.is_shifted(listing, timeline);
-                let is_ahead = folder.has_given_uids() || (was_live && folder.has_given_modseqs());
+                let is_ahead = folder.has_given_uids()
+                    || folder.has_expunged()
+                    || (was_live && folder.has_given_modseqs());
+                // One without a name is being deleted, and has been noted then.
+                if let Some(name) = names.get(&folder.id.0) {
+                    self.note_modseqs(pages, name, &folder)?;
+                }
                 match folder.origin {
                     Some(it) if is_ahead || is_shifted(it) => {
                         self.insert(it.source_validity());
@@ -98,7 +142,10 @@ impl Past {
         mailbox: &Mailbox,
         (name, folder): (&str, &FolderState),
     ) -> Result<()> {
-        let own = validity::original(folder);
+        let (own, keys) = (
+            validity::original(folder),
+            ValidityKeys::of_account(mailbox.tree()?),
+        );
         self.has_parted |= folder.origin.is_some();
         let is_spent = match folder.origin {
             // Apps know its MODSEQs, and passes too may have raised those above the source's.
@@ -115,8 +162,16 @@ impl Past {
             && origin.is_renamed
             && origin.renumbered_from().is_none()
         {
-            self.spent.extend_sample_to(name, origin.source_validity());
+            (self.spent).extend_sample_to(pages, &keys, name, origin.source_validity())?;
         }
+        self.spent.note_modseqs(pages, name, folder)?;
+        let paid_for = mailbox.quota_bytes.map_or(u64::MAX, |it| it / KEY_BYTES);
+        let limit = paid_for.try_into().unwrap_or(u32::MAX);
+        keys.take_in(
+            pages,
+            &mut self.spent,
+            KEYS_BEYOND_QUOTA.saturating_add(limit),
+        )?;
         self.vacated.note(pages, mailbox, name, folder)
     }
 
@@ -148,10 +203,50 @@ impl Past {
     }
 }
 
+fn names_by_id(pages: &mut dyn ReadPages, tree: Tree) -> Result<BTreeMap<u32, String>> {
+    let mut names = BTreeMap::new();
+    for key in records::keys(pages, tree, NameList::Folders.all(), MAX_NAMES as usize)? {
+        let named: Named = records::require(pages, tree, &key)?;
+        names.insert(named.id.0, NameList::parse(&key)?);
+    }
+    Ok(names)
+}
+
+impl Transfer<'_, '_> {
+    /// Saves what `edit` adds to the account's [`Spent`].
+    pub(super) fn edit_spent(
+        &self,
+        pages: &mut dyn WritePages,
+        edit: impl FnOnce(&mut dyn WritePages, &mut Spent) -> Result<()>,
+    ) -> Result<()> {
+        let tree = self.mailbox.tree()?;
+        let mut past = Past::read(pages, tree)?;
+        edit(pages, &mut past.spent)?;
+        ValidityKeys::of_account(tree).take_in(pages, &mut past.spent, u32::MAX)?;
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)
+    }
+
+    pub(super) fn spend(
+        &self,
+        pages: &mut dyn WritePages,
+        validities: &[UidValidity],
+    ) -> Result<()> {
+        self.edit_spent(pages, |_, spent| {
+            spent.listed.extend(validities);
+            Ok(())
+        })
+    }
+}
+
 impl FolderState {
     /// Of its own, since a transfer filled it.
     pub fn has_given_uids(&self) -> bool {
         (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.uid_next > it.uid_next)
+    }
+
+    /// Since a transfer filled it. The source would bring those UIDs back.
+    fn has_expunged(&self) -> bool {
+        (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.last_expunge > it.modseq)
     }
 
     /// For changes of flags or expunges, since a transfer filled it.

@@ -14,16 +14,19 @@ use candor_store::{ReadPages, WritePages};
 use twox_hash::XxHash3_64;
 
 use super::Transfer;
+use super::validity_keys::{KEYS_LEVEL, ValidityKeys};
 use crate::account::former;
 use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::message::stored;
-use crate::schema::{FolderState, Origin, Past, SourceSample, Spent};
+use crate::schema::{FolderState, Origin, Past, SourceSample, Spent, level};
 use crate::{Uid, UidValidity};
 
-/// For one account, beside that of INBOX. It keeps the record small.
-const MAX_SAMPLES: usize = 48;
+/// For a folder that may have been renamed, only so many others with its value are looked at.
+const MAX_SHARERS: u32 = 64;
+/// Below level 6 an account keeps only these, beside that of INBOX.
+const MAX_UNKEYED_SAMPLES: usize = 48;
 /// The start of a message has the trace of its delivery.
 const HASHED_BYTES: u64 = 4096;
 
@@ -35,40 +38,73 @@ enum Verdict {
 }
 
 impl Spent {
-    /// A later sample has been compared with the earlier ones of its folder, so it stands for those that it outreaches.
-    pub(super) fn take_samples_of(&mut self, later: &Self) {
-        self.lacks_samples |= later.lacks_samples;
-        for new in &later.samples {
-            self.samples.retain(|it| !new.outreaches(it));
-            self.samples.push(*new);
+    /// Adds those of that folder, or with `None` those of every folder with that value.
+    fn add_samples(
+        &self,
+        pages: &mut dyn ReadPages,
+        keys: &ValidityKeys,
+        (validity, name): (UidValidity, Option<u32>),
+        samples: &mut Vec<SourceSample>,
+    ) -> Result<()> {
+        let keyed = match name {
+            Some(name) => Some(keys.of_folder(pages, validity, name)?),
+            None => keys.of_validity(pages, validity, MAX_SHARERS)?,
+        };
+        let keyed = keyed.map_or(vec![SourceSample::unknown(validity, 0)], |it| it.samples);
+        let is_wanted =
+            |it: &&SourceSample| it.validity == validity && name.is_none_or(|name| it.name == name);
+        for sample in keyed.iter().chain(self.samples.iter().filter(is_wanted)) {
+            sample.add_to(samples);
         }
+        Ok(())
     }
 
     /// A renamed folder has shown its mail under `name` too, but its sample has the name that it was filled under.
-    pub(super) fn extend_sample_to(&mut self, name: &str, validity: UidValidity) {
-        let name = hash_of_name(name);
-        let same = Vec::from_iter(self.samples.iter().filter(|it| it.validity == validity));
-        let Some(&&own) = same
-            .first()
-            .filter(|_| same.iter().all(|it| it.name != name))
-        else {
-            return;
-        };
-        let is_certain = (same.iter()).all(|it| (it.first, it.last) == (own.first, own.last));
-        match is_certain && self.samples.len() < MAX_SAMPLES {
-            true => self.samples.push(SourceSample { name, ..own }),
-            false => self.lacks_samples = true,
+    pub(super) fn extend_sample_to(
+        &mut self,
+        pages: &mut dyn ReadPages,
+        keys: &ValidityKeys,
+        name: &str,
+        validity: UidValidity,
+    ) -> Result<()> {
+        let (name, mut same) = (hash_of_name(name), Vec::new());
+        self.add_samples(pages, keys, (validity, None), &mut same)?;
+        if let Some(&own) = same.first()
+            && same.iter().all(|it| it.name != name)
+        {
+            let is_certain = (same.iter()).all(|it| (it.first, it.last) == (own.first, own.last));
+            self.samples.push(match is_certain {
+                true => SourceSample { name, ..own },
+                false => SourceSample::unknown(validity, name),
+            });
         }
+        Ok(())
     }
 }
 
 impl SourceSample {
+    /// Stands for mail of which there is no sample. No folder agrees with it, and none differs.
+    fn unknown(validity: UidValidity, name: u32) -> Self {
+        Self {
+            validity,
+            first: (Uid(0), 0),
+            last: (Uid(u32::MAX), 0),
+            name,
+        }
+    }
+
     fn outreaches(&self, other: &Self) -> bool {
         (self.validity, self.name) == (other.validity, other.name) && self.last.0 >= other.last.0
     }
+
+    /// It has been compared with the earlier ones of its folder, so it stands for those that it outreaches.
+    pub(super) fn add_to(&self, earlier: &mut Vec<Self>) {
+        earlier.retain(|it| !self.outreaches(it));
+        earlier.push(*self);
+    }
 }
 
-fn hash_of_name(name: &str) -> u32 {
+pub(super) fn hash_of_name(name: &str) -> u32 {
     XxHash3_64::oneshot(name.as_bytes()) as u32
 }
 
@@ -80,10 +116,13 @@ impl Transfer<'_, '_> {
         is_vouched_for: bool,
         (validity, name): (UidValidity, &str),
     ) -> Result<()> {
-        Past::edit(pages, self.mailbox.tree()?, |past| match is_vouched_for {
+        let (tree, name) = (self.mailbox.tree()?, hash_of_name(name));
+        if !is_vouched_for {
+            ValidityKeys::of_account(tree).forget_samples(pages, validity, name)?;
+        }
+        Past::edit(pages, tree, |past| match is_vouched_for {
             true => past.trusted_transfer = Some(self.id),
-            false => (past.spent.samples)
-                .retain(|it| (it.validity, it.name) != (validity, hash_of_name(name))),
+            false => (past.spent.samples).retain(|it| (it.validity, it.name) != (validity, name)),
         })
     }
 
@@ -98,12 +137,18 @@ impl Transfer<'_, '_> {
         if origin.renumbered_from().is_some() {
             return Ok(());
         }
-        let (tree, validity) = (self.mailbox.tree()?, origin.source_validity());
-        let name = hash_of_name(&self.mailbox.name_of(pages, folder.id)?);
-        let verdict = match origin.uid_next {
-            Uid(1) => self.judge(pages, folder, origin, name)?,
-            _ => Verdict::Agrees,
-        };
+        let (validity, full_name) = (
+            origin.source_validity(),
+            self.mailbox.name_of(pages, folder.id)?,
+        );
+        let name = hash_of_name(&full_name);
+        let mut verdict = Verdict::Agrees;
+        if origin.uid_next == Uid(1) {
+            verdict = self.judge(pages, folder, origin, name)?;
+            if folder.highest_modseq < self.shown_modseqs(pages, validity, &full_name)?.highest {
+                verdict = verdict.max(Verdict::Unknown);
+            }
+        }
         if verdict == Verdict::Agrees {
             return self.leave_sample(pages, folder, validity, name);
         }
@@ -112,7 +157,7 @@ impl Transfer<'_, '_> {
         *last = id_after(*last)?;
         folder.renumber(UidValidity(last.0));
         match verdict {
-            Verdict::Differs => Past::edit(pages, tree, |past| past.spent.insert(validity)),
+            Verdict::Differs => self.spend(pages, &[validity]),
             _ => Ok(()),
         }
     }
@@ -124,18 +169,22 @@ impl Transfer<'_, '_> {
         origin: Origin,
         name: u32,
     ) -> Result<Verdict> {
-        let past = Past::read(pages, self.mailbox.tree()?)?;
-        let mut earlier = former::spent(pages, self.address)?;
+        let (tree, validity) = (self.mailbox.tree()?, origin.source_validity());
+        let (past, earlier) = (
+            Past::read(pages, tree)?,
+            former::spent(pages, self.address)?,
+        );
         let may_lack_one = earlier.lacks_samples || (past.has_parted && past.spent.lacks_samples);
-        let is_namesake = |it: &SourceSample| it.name == name;
-        let mut own = past.spent;
-        own.samples.retain(is_namesake);
-        earlier.take_samples_of(&own);
-        let mut samples = earlier.samples;
-        samples.retain(|it| it.validity == origin.source_validity());
-        // Otherwise the folder may have been renamed.
-        if origin.is_validity_shared || samples.iter().any(is_namesake) {
-            samples.retain(is_namesake);
+        let (earlier_keys, own_keys) = (
+            ValidityKeys::of_address(self.address),
+            ValidityKeys::of_account(tree),
+        );
+        let (namesake, mut samples) = ((validity, Some(name)), Vec::new());
+        earlier.add_samples(pages, &earlier_keys, namesake, &mut samples)?;
+        (past.spent).add_samples(pages, &own_keys, namesake, &mut samples)?;
+        // The folder may have been renamed.
+        if samples.is_empty() && !origin.is_validity_shared {
+            earlier.add_samples(pages, &earlier_keys, (validity, None), &mut samples)?;
         }
         let mut verdict = match samples.is_empty() && may_lack_one {
             true => Verdict::Unknown,
@@ -187,15 +236,17 @@ impl Transfer<'_, '_> {
             last: (last, self.digest(pages, folder, last)?.unwrap_or(0)),
             name,
         };
-        let room = MAX_SAMPLES + usize::from(folder.id == self.mailbox.inbox);
-        Past::edit(pages, self.mailbox.tree()?, |Past { spent, .. }| {
-            let count = spent.samples.len();
-            match (spent.samples.iter_mut()).find(|it| (it.validity, it.name) == (validity, name)) {
-                Some(old) if new.outreaches(old) => *old = new,
-                Some(_) => {}
-                None if count < room => spent.samples.push(new),
-                None => spent.lacks_samples = true,
+        let keys = ValidityKeys::of_account(self.mailbox.tree()?);
+        let room = MAX_UNKEYED_SAMPLES + usize::from(folder.id == self.mailbox.inbox);
+        self.edit_spent(pages, |pages, spent| {
+            let mut old = Vec::new();
+            spent.add_samples(pages, &keys, (validity, Some(name)), &mut old)?;
+            if old.is_empty() && spent.samples.len() >= room && !level::allows(pages, KEYS_LEVEL)? {
+                spent.lacks_samples = true;
+            } else if old.last().is_none_or(|it| new.outreaches(it)) {
+                spent.samples.push(new);
             }
+            Ok(())
         })
     }
 
