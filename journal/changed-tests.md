@@ -443,3 +443,12 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in four places are waived, each with its reason, and so are the tests of the FUSE disk itself |
 | `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck |
 | The tests of guessed spellings in `folded_keys.rs` gave way to those of `api/spellings.rs` and `test_spellings`. `a_key_that_postfix_has_folded_finds_its_address` has a note to find | [The spellings are now stored](spelling-notes.md). The same letters are tried, and the mixture that was expected to fail. **Nobody else has checked this** |
+
+## A migration must say what POP3 hid
+
+**Nobody else has checked these yet.**
+
+| change | why |
+|---|---|
+| The expected failure `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is replaced by `test_pop3_waits_until_a_pass_names_the_keyword` | [No design can know the keyword](bugs/pop3-offered-what-the-source-had-hidden.md). The new test demands that POP3 offers nothing until it is told, and then just what the source offered |
+| `test_other_mail_that_gets_a_withheld_uid_is_offered` and `test_a_keywords_name_alone_withholds_nothing` give `--pop3-hid-nothing` | POP3 refuses otherwise. No assertion changed |

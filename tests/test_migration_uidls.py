@@ -1,7 +1,6 @@
 """A POP3 client knows its mail again after a move either way, or the report says that it will not."""
 
 import contextlib
-import unittest
 
 import test_migration_reports
 from harness import mail
@@ -85,24 +84,72 @@ class Uidls(test_migration_reports.Moving):
         self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
         self.assertEqual(uidls(self.node.entry["pop3"]), uidls(dovecot.pop3))
 
-    def assert_is_withheld(self, asks_pop3):
-        dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
+    def source_with_keywords(self, setting="pop3_deleted_flag = Popped\n"):
+        dovecot = self.with_pop3(setting)
         for flags in ("(Popped)", "(Work)"):
             dovecot.imap(USER).ok(f"APPEND INBOX {flags}", mail.message(flags))
-        options = ("--uidls-from", f"pop3://{dovecot.pop3}") if asks_pop3 else ()
-        self.assertEqual(self.migrate(dovecot, *options), (0, "identical"))
-        [offered] = uidls(dovecot.pop3)
-        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+        return dovecot
+
+    def assert_offers_what(self, dovecot, count):
+        self.assertEqual(len(uidls(dovecot.pop3)), count)
+        self.assertEqual(uidls(self.node.entry["pop3"]), uidls(dovecot.pop3))
+
+    def assert_pop3_waits(self):
+        self.assertTrue(self.report["is_pop3_undecided"])
+        with contextlib.closing(Pop3(self.node.entry["pop3"])) as session:
+            session.ok(f"USER {USER}")
+            self.assertRegex(session.run(f"PASS {PASSWORD}"), r"^-ERR \[SYS/TEMP\].*candor user pop3")
+
+    def test_pop3_waits_until_a_pass_names_the_keyword(self):
+        dovecot = self.source_with_keywords()
+        self.assertEqual(self.migrate(dovecot), (0, "identical"))
+        self.assert_pop3_waits()
+        self.assertEqual(len(self.node.imap(USER).bodies()), 2)
+        self.assertEqual(self.migrate(dovecot, "--pop3-deleted-flag", "popped", "--final"), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
+        # What the cut-over has settled needs no option again.
+        self.assertEqual(self.migrate(dovecot), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
 
     def test_a_keywords_name_alone_withholds_nothing(self):
         dovecot = self.with_pop3("")
         dovecot.imap(USER).ok("APPEND INBOX ($POP3Deleted)", mail.message("offered"))
         self.assertEqual(self.migrate(dovecot), (0, "identical"))
-        [offered] = uidls(dovecot.pop3)
-        self.assertEqual(uidls(self.node.entry["pop3"]), [offered])
+        self.assert_pop3_waits()
+        self.assertEqual(self.migrate(dovecot, "--pop3-hid-nothing"), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
+
+    def test_nothing_need_be_said_if_inbox_has_no_keyword(self):
+        dovecot = self.with_pop3("pop3_deleted_flag = Popped\n")
+        for command in ("CREATE Work", r"APPEND INBOX (\Seen)", "APPEND Work (Popped)"):
+            dovecot.imap(USER).ok(command, *[mail.message(command)] * ("APPEND" in command))
+        self.assertEqual(self.migrate(dovecot, "--final"), (0, "identical"))
+        here = self.node.imap(USER)
+        for command in ("SELECT INBOX", "STORE 1 +FLAGS (Work)"):
+            here.ok(command)
+        self.assert_offers_what(dovecot, 1)
+
+    def test_the_sources_pop3_can_still_be_asked_after_the_cut_over(self):
+        dovecot = self.source_with_keywords()
+        self.assertEqual(self.migrate(dovecot, "--final"), (0, "identical"))
+        self.assert_pop3_waits()
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
+
+    def test_the_operator_can_say_it_without_the_source_and_correct_it(self):
+        dovecot = self.source_with_keywords()
+        self.migrate(dovecot, "--final")
+        self.node.imap(USER).ok("APPEND INBOX (Popped)", mail.message("not the source's"))
+        self.assert_pop3_waits()
+        self.assertEqual(self.cluster.command("user pop3", USER).returncode, 1)
+        for options, uids in ((["--pop3-hid-nothing"], [1, 2, 3]), (["--pop3-deleted-flag", "Popped"], [2, 3])):
+            self.cluster.command("user pop3", USER, *options).check_returncode()
+            self.assertEqual([int(it[:8], 16) for it in uidls(self.node.entry["pop3"])], uids)
 
     def test_mail_stays_withheld_under_a_new_uidvalidity(self):
-        self.assert_is_withheld(asks_pop3=True)
+        dovecot = self.source_with_keywords()
+        self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
         name, [before] = "used@example.test", uidls(self.node.entry["pop3"])
         self.cluster.command("user export", USER, self.folder / "out").check_returncode()
         for command in (
@@ -124,12 +171,9 @@ class Uidls(test_migration_reports.Moving):
             (maildir / "dovecot-uidlist").write_text(f"3 V{validity} N2\n1 P00000001{validity:08x} :17.old\n")
             if count == 0:
                 (maildir / "candor-pop3-withheld").write_text(f"1 {validity}\n1 \n")
-            self.assertEqual(self.migrate(maildir, "--replace", "--allow-deletions")[0], 0)
+            statement = ["--pop3-hid-nothing"] * count
+            self.assertEqual(self.migrate(maildir, "--replace", "--allow-deletions", *statement)[0], 0)
             self.assertEqual(len(uidls(self.node.entry["pop3"])), count)
-
-    @unittest.expectedFailure
-    def test_mail_with_any_keyword_is_withheld_without_asking_pop3(self):
-        self.assert_is_withheld(asks_pop3=False)
 
     def test_a_dovecot_with_another_format_serves_the_uidls_that_candor_gave(self):
         for number in range(4):

@@ -24,4 +24,11 @@ The tester of mail apps then found that the marks ended with INBOX's UIDVALIDITY
 **What no design can do.** Take two sources with the same files, in which one message has the keyword `Popped`. One has `pop3_deleted_flag = Popped` in its config, and the other has not.
 IMAP and the Maildir show the same bytes for both, and their POP3 servers differ. So a pass that may not ask POP3 is wrong for one of them. It offers the message, which loses nothing.
 
-**Tests.** `test_migration_uidls`. Its `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is expected to fail.
+**The operator says.** So a pass now takes `--pop3-deleted-flag` or `--pop3-hid-nothing` too. Without any of the three it looks at the evidence: if no message in INBOX has a keyword, nothing can have been hidden.
+Otherwise it stores a mark among the UIDLs, and POP3 refuses the account until the operator has spoken, to a later pass or with `candor user pop3`.
+
+- Making the pass itself fail was the first plan. But nearly every INBOX has a keyword such as `$Forwarded`, so every plain migration would have failed, also at sites that have never had POP3. Only POP3 lacks the knowledge, so only POP3 waits.
+- Leaving out just the messages with keywords would let POP3 go on. But it would show a shorter mailbox without a word.
+- The price is that `--final` can succeed for an account that POP3 then refuses. Its report says so, and so does the refusal.
+
+**Tests.** `test_migration_uidls`.

@@ -14,7 +14,7 @@ use reqwest::Method;
 
 use super::client::Client;
 use super::import::Import;
-use super::migrate::{Export, Hidden, Salvage, ShowOrSetNamespace, Unhide};
+use super::migrate::{DecidePop3, Export, Hidden, Salvage, ShowOrSetNamespace, Unhide};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,6 +39,8 @@ pub enum Command {
     Unhide(Unhide),
     /// Show or change the prefix and the separator with which apps see an account's folders
     Namespace(ShowOrSetNamespace),
+    /// Say which migrated mail the source's POP3 had hidden, so that POP3 serves the account
+    Pop3(DecidePop3),
     /// Say what a folder is for, in place of what it was for so far
     SpecialUse {
         address: Address,
@@ -153,6 +155,7 @@ impl Command {
             Self::Hidden(hidden) => hidden.run(client).await?,
             Self::Unhide(unhide) => unhide.run(client).await?,
             Self::Namespace(namespace) => namespace.run(client).await?,
+            Self::Pop3(pop3) => pop3.run(client).await?,
             Self::SpecialUse {
                 address,
                 folder,

@@ -29,6 +29,7 @@ mod scripts;
 mod source;
 mod steps;
 mod uidls;
+mod withheld;
 
 pub use account::Account;
 pub use compare::{Comparison, Difference, Strictness, compare};
@@ -44,3 +45,4 @@ pub use source::{
     Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey,
 };
 pub use uidls::Pop3Source;
+pub use withheld::{Withheld, Withholding};

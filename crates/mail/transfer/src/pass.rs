@@ -42,6 +42,8 @@ pub struct Outcome {
     /// What was expunged or marked as deleted, and the mail of folders that were deleted or copied afresh.
     pub hidden: u64,
     pub left_out: BTreeSet<Omission>,
+    /// See [`crate::Withheld::Unknown`].
+    pub is_pop3_undecided: bool,
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
     pub kept: u64,
     pub kept_folders: u64,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use candor_mail::{Answer, Change, INBOX, Query, Uid, UidValidity};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{self, Kept, WITHHELD};
+use candor_protocol::pop3::uidls::{self, Kept, UNDECIDED, WITHHELD};
 
 use crate::imap::{Credentials, Server, Stream};
 use crate::lines::{Lines, refused};
@@ -234,14 +234,13 @@ impl<S: MailService> Account<S> {
     pub async fn keep_uidls(&self, source: &mut Pop3Source) -> Result<Vec<Omission>> {
         let inbox = self.origins(&[INBOX.into()]).await?.pop();
         let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?;
-        let (is_cut_over, inbox) = (
-            inbox.transfer.is_some_and(|it| it.is_cut_over),
-            inbox.folder,
-        );
+        let (transfer, inbox) = (inbox.transfer, inbox.folder);
         let (validity, all) = (inbox.uid_validity, self.inventory(inbox.id).await?);
         let before = self.kept_uidls(validity).await?;
+        let is_settled =
+            transfer.is_some_and(|it| it.is_cut_over) && !before.contains_key(&UNDECIDED);
         let mut kept = before.clone();
-        kept.retain(|&uid, name| find(&all, uid).is_some() && (is_cut_over || **name != *WITHHELD));
+        kept.retain(|&uid, name| find(&all, uid).is_some() && (is_settled || **name != *WITHHELD));
         let mut inventory = all.clone();
         inventory.retain(|it| kept.get(&it.uid).is_none_or(|name| **name != *WITHHELD));
 
@@ -291,7 +290,7 @@ impl<S: MailService> Account<S> {
         }
         let missing = wanted.len();
         // After the cut-over, POP3 may lack a message because the source is being purged.
-        if !is_cut_over && missing == 0 && is_told_by_a_keyword(&all, &unnamed) {
+        if !is_settled && missing == 0 && is_told_by_a_keyword(&all, &unnamed) {
             let withheld = std::mem::take(&mut unnamed).into_iter();
             kept.extend(withheld.map(|uid| (uid, WITHHELD.into())));
         }

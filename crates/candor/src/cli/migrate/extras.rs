@@ -1,10 +1,16 @@
 //! What a migration brings beside mail: Sieve scripts, and POP3's UIDLs.
 
+use std::path::PathBuf;
+
 use candor_admin_api::scripts::{CheckScript, ScriptChecked};
 use candor_transfer::imap::{Credentials, Server};
-use candor_transfer::{Account, Error, Omission, Pop3Source, Result, SourceScripts};
+use candor_transfer::maildir::bring_uidls;
+use candor_transfer::{
+    Account, Error, Omission, Outcome, Pop3Source, Result, SourceScripts, Withheld,
+};
 
 use super::from::{Entry, Protection};
+use super::pop3::Pop3Statement;
 use super::remote::Remote;
 use crate::cli::client::Client;
 
@@ -14,13 +20,16 @@ pub struct ExtraOptions {
     #[arg(long, value_name = "URL")]
     scripts_from: Option<String>,
     /// Keep the UIDLs of pop3://HOST[:PORT] or pop3s://HOST[:PORT]. Those of Dovecot's default format stay anyway
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", conflicts_with = "pop3_statement")]
     uidls_from: Option<String>,
+    #[command(flatten)]
+    pop3_statement: Pop3Statement,
 }
 
 pub struct Extras {
     scripts: Option<ScriptOrigin>,
     pop3: Option<Server>,
+    withheld: Option<Withheld>,
     client: Client,
 }
 
@@ -52,6 +61,7 @@ impl Extras {
         Ok(Self {
             scripts: scripts.transpose()?,
             pop3: pop3.transpose()?,
+            withheld: options.pop3_statement.withheld(),
             client,
         })
     }
@@ -96,24 +106,36 @@ impl Extras {
         Ok(scripts.left_out)
     }
 
-    /// Gives what it has left out.
-    pub async fn bring_uidls(
+    /// Brings the UIDLs, and keeps from POP3 what the source's did not offer.
+    pub async fn bring_pop3(
         &self,
-        credentials: &Credentials,
+        (maildir, credentials): (Option<PathBuf>, &Credentials),
         account: &Account<Remote>,
         is_dry_run: bool,
-    ) -> Result<Vec<Omission>> {
-        let Some(server) = &self.pop3 else {
-            return Ok(Vec::new());
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let is_listed = match maildir {
+            Some(maildir) if !is_dry_run => bring_uidls(maildir, account).await?,
+            _ => false,
         };
-        let keep = async {
-            let mut source = Pop3Source::connect(server, credentials).await?;
-            match is_dry_run {
-                true => source.names().await.map(|_| Vec::new()),
-                false => account.keep_uidls(&mut source).await,
-            }
-        };
-        keep.await.map_err(concerning("UIDLs"))
+        if let Some(server) = &self.pop3 {
+            let keep = async {
+                let mut source = Pop3Source::connect(server, credentials).await?;
+                match is_dry_run {
+                    true => source.names().await.map(|_| Vec::new()),
+                    false => account.keep_uidls(&mut source).await,
+                }
+            };
+            (outcome.left_out).extend(keep.await.map_err(concerning("UIDLs"))?);
+        } else if !is_dry_run {
+            let withheld = match &self.withheld {
+                Some(stated) => stated,
+                None if is_listed => &Withheld::AsListed,
+                None => &Withheld::Unknown,
+            };
+            outcome.is_pop3_undecided = account.withhold_after_pass(withheld).await?.is_undecided;
+        }
+        Ok(())
     }
 
     /// A node does that, since it depends on the node's settings.

@@ -7,6 +7,7 @@ mod give_up;
 mod hidden;
 mod namespace;
 mod parts;
+mod pop3;
 mod remote;
 mod report;
 mod salvage;
@@ -22,10 +23,9 @@ use candor_mail::{AccountPart, Address, ModSeq, Namespace};
 use candor_process::say;
 use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
-use candor_transfer::maildir::{MaildirSource, bring_uidls};
+use candor_transfer::maildir::MaildirSource;
 use candor_transfer::{
-    Account, Comparison, Excluded, MigrationPass, Omission, Outcome, Progress, Source, Strictness,
-    compare,
+    Account, Comparison, Excluded, MigrationPass, Outcome, Progress, Source, Strictness, compare,
 };
 use tokio::task::JoinSet;
 
@@ -39,6 +39,7 @@ use report::{Report, State, progress_bar, showing};
 pub use export::Export;
 pub use hidden::{Hidden, Unhide};
 pub use namespace::ShowOrSetNamespace;
+pub use pop3::DecidePop3;
 pub use salvage::{Impatient, PartlySalvaged, Salvage, kept_mail};
 
 #[derive(clap::Args)]
@@ -364,9 +365,7 @@ impl Migration {
             (outcome, comparison)
         };
         for &part in AccountPart::ALL {
-            outcome
-                .left_out
-                .extend(self.bring(part, entry, &account).await?);
+            self.bring(part, entry, &account, &mut outcome).await?;
         }
         if self.options.cuts_over(&outcome, &comparison) {
             account.cut_over().await?;
@@ -374,34 +373,41 @@ impl Migration {
         Ok((outcome, comparison))
     }
 
-    /// After the pass over the folders. Gives what it has left out.
+    /// After the pass over the folders. Adds what it has left out to the outcome.
     async fn bring(
         &self,
         part: AccountPart,
         entry: &Entry,
         account: &Account<Remote>,
-    ) -> candor_transfer::Result<Vec<Omission>> {
+        outcome: &mut Outcome,
+    ) -> candor_transfer::Result<()> {
         let (login, is_dry_run) = (&self.credentials(entry), self.options.dry_run);
         match part {
             // The pass has brought and compared these.
             AccountPart::Namespace
             | AccountPart::Folders
             | AccountPart::SpecialUses
-            | AccountPart::Subscriptions => Ok(Vec::new()),
+            | AccountPart::Subscriptions => Ok(()),
             // No source shows these. `candor user import` brings the settings.
             AccountPart::Settings
             | AccountPart::Outbox
             | AccountPart::HiddenMail
-            | AccountPart::HeldMail => Ok(Vec::new()),
+            | AccountPart::HeldMail => Ok(()),
             AccountPart::Uidls => {
-                if let (Origin::Maildir(pattern), false) = (&self.origin, is_dry_run) {
-                    bring_uidls(entry.maildir(pattern), account).await?;
-                }
-                let left_out = self.extras.bring_uidls(login, account, is_dry_run).await?;
-                Ok(Vec::from_iter(left_out))
+                let maildir = match &self.origin {
+                    Origin::Maildir(pattern) => Some(entry.maildir(pattern)),
+                    Origin::Imap(_) => None,
+                };
+                (self
+                    .extras
+                    .bring_pop3((maildir, login), account, is_dry_run, outcome))
+                .await
             }
             AccountPart::Scripts => {
-                (self.extras.bring_scripts(entry, login, account, is_dry_run)).await
+                let scripts = self.extras.bring_scripts(entry, login, account, is_dry_run);
+                scripts
+                    .await
+                    .map(|left_out| outcome.left_out.extend(left_out))
             }
         }
     }

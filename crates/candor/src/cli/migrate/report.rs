@@ -62,6 +62,9 @@ pub struct Report {
     pub messages: u64,
     pub left_out: Vec<String>,
     pub problems: Vec<String>,
+    /// POP3 refuses the account until the operator has said what the source's POP3 hid.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_pop3_undecided: bool,
 }
 
 impl Report {
@@ -101,6 +104,7 @@ impl Report {
             expunged: outcome.expunged,
             deleted_folders: outcome.deleted_folders,
             hidden: outcome.hidden,
+            is_pop3_undecided: outcome.is_pop3_undecided,
             folders: comparison.folders,
             messages: comparison.messages,
             left_out: outcome.left_out.into_iter().map(|it| it.what).collect(),
@@ -154,6 +158,12 @@ impl std::fmt::Display for Report {
         }
         for what in &self.left_out {
             write!(out, "\n  left out: {}", one_line(what))?;
+        }
+        if self.is_pop3_undecided {
+            out.write_str(
+                "\n  POP3 refuses this account, since a keyword in INBOX may mean that POP3 had deleted that mail. \
+                 If it uses POP3, give --uidls-from, --pop3-deleted-flag or --pop3-hid-nothing",
+            )?;
         }
         if self.has_cut_over == Some(false) && self.state == State::Incomplete {
             out.write_str(

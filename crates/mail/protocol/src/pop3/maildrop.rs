@@ -13,6 +13,8 @@ use crate::MailService;
 
 /// What a kept name takes beside its text.
 const KEPT_ENTRY_BYTES: usize = 48;
+const NOBODY_HAS_SAID: &str = "this mailbox was migrated, and its operator has yet to say which mail \
+    POP3 had deleted: see `candor user pop3`";
 
 pub(super) struct Maildrop<S> {
     service: S,
@@ -83,6 +85,11 @@ impl<S: MailService> Maildrop<S> {
         if let Some(kept) = &this.kept {
             let is_withheld = |uid| kept.get(&uid).is_some_and(|it| **it == *WITHHELD);
             (this.listed).retain(|it| !(with_keywords.contains(it.uid.0) && is_withheld(it.uid)));
+            if let Some(end) = uidls::undecided_below(kept)
+                && (this.listed.iter()).any(|it| it.uid < end && with_keywords.contains(it.uid.0))
+            {
+                return Err(Refusal::Invalid(NOBODY_HAS_SAID.into()));
+            }
         }
         Ok(this)
     }
@@ -121,7 +128,10 @@ impl<S: MailService> Maildrop<S> {
                 }
                 _ => return Err(Refusal::Unavailable),
             };
-            more.retain(|uid, _| self.listed.binary_search_by_key(uid, |it| it.uid).is_ok());
+            more.retain(|uid, _| {
+                *uid == uidls::UNDECIDED
+                    || self.listed.binary_search_by_key(uid, |it| it.uid).is_ok()
+            });
             let bytes = more.values().map(|it| KEPT_ENTRY_BYTES + it.len()).sum();
             memory.merge(self.seat.claim(bytes).await?);
             kept.extend(more);

@@ -7,6 +7,7 @@
 //! 1 <UIDVALIDITY of INBOX>     the version first
 //! <UID> <name>                 a line for each message
 //! <UID> <nothing>              for one that the source's POP3 did not offer
+//! 0 <UID>                      below that UID, any keyword may mean that the source's POP3 did not offer a message
 //! ```
 
 use std::collections::BTreeMap;
@@ -17,6 +18,8 @@ use candor_mail::{MAX_UIDL_PART_BYTES, Uid, UidValidity};
 /// In place of a name: a POP3 client had deleted the message, and the source had only given it a keyword.
 /// It is not offered for as long as it has any keyword.
 pub const WITHHELD: &str = "";
+/// No message has it. Its "name" is the UID below which nobody has said what the source withheld.
+pub const UNDECIDED: Uid = Uid(0);
 /// RFC 1939 allows 70, but Dovecot can be set to use a file's whole name.
 const MAX_NAME_BYTES: usize = 255;
 const NAMES_PER_PART: usize = MAX_UIDL_PART_BYTES / (MAX_NAME_BYTES + 16);
@@ -30,6 +33,11 @@ pub fn usual(validity: UidValidity, uid: Uid) -> [u8; 16] {
 
 pub fn is_name(text: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic())
+}
+
+/// Messages below this UID may have been withheld at the source, if they have a keyword.
+pub fn undecided_below(kept: &Kept) -> Option<Uid> {
+    Some(Uid(kept.get(&UNDECIDED)?.parse().unwrap_or(u32::MAX)))
 }
 
 /// With the empty part that ends them.
@@ -52,7 +60,7 @@ pub fn decode(validity: UidValidity, part: &[u8]) -> Option<Kept> {
         Some((Uid(uid.parse().ok()?), name.into()))
     };
     let mut kept = lines.map(entry).collect::<Option<Kept>>()?;
-    kept.retain(|_, name| has_names || **name == *WITHHELD);
+    kept.retain(|&uid, name| has_names || uid == UNDECIDED || **name == *WITHHELD);
     Some(kept)
 }
 

@@ -16,8 +16,8 @@ use crate::{Account, Error, Excluded, Result};
 /// The messages that POP3 does not offer, in the form of one part of the stored UIDLs. Dovecot ignores it.
 const WITHHELD_LIST: &str = "candor-pop3-withheld";
 
-/// After a pass. A name that is kept already stays.
-pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<()> {
+/// After a pass. A name that is kept already stays. Tells whether the Maildir lists what POP3 withheld.
+pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<bool> {
     let read = move || {
         let root = Directory::root(&root)?;
         Result::Ok((list_of_inbox(&root)?, root.read(WITHHELD_LIST)?))
@@ -30,7 +30,7 @@ pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> 
         withheld.filter(|list| first_line.is_ok_and(|it| list.starts_with(it.as_bytes())));
     let mut kept = parse_uidls(&text);
     if kept.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let inbox = account.origins(&[INBOX.into()]).await?.pop();
     let validity = inbox
@@ -38,18 +38,18 @@ pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> 
         .folder
         .uid_validity;
     kept.retain(|&uid, name| name.as_bytes() != usual(validity, uid));
-    if let Some(list) = withheld {
-        kept.extend(decode(validity, &list).unwrap_or_default());
+    if let Some(list) = &withheld {
+        kept.extend(decode(validity, list).unwrap_or_default());
     }
     if kept.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let before = account.kept_uidls(validity).await?;
     kept.extend(before.clone());
     if kept != before {
         account.store_uidls(validity, &kept).await?;
     }
-    Ok(())
+    Ok(withheld.is_some())
 }
 
 /// INBOX may have a directory of its own.
