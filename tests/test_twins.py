@@ -1,7 +1,6 @@
 """The second file that has each log's bytes."""
 
 import os
-import unittest
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
@@ -133,8 +132,6 @@ class NoRoomForATwin(ClusterCase):
             (node.data / "filler").unlink()
         in_parallel(Node.start, nodes)
 
-    # Known issue: the deletion was in the logs alone.
-    @unittest.expectedFailure
     def test_a_deletion_outlasts_a_truncation_and_a_crash(self) -> None:
         wait_until(lambda: self.cluster.databases()[0]["state"] == "online", self.cluster.summary, 10)
         self.assertEqual(self.cluster.living().imap(USER).bodies(), {})

@@ -25,7 +25,11 @@ class File:
         for path in (self.path, *twins):
             with open(path, "r+b", buffering=0) as file:
                 for offset, data in pieces.items():
-                    os.pwrite(file.fileno(), data, offset)
+                    if path == self.path:
+                        os.pwrite(file.fileno(), data, offset)
+                    elif size := path.stat().st_size:
+                        # A twin is a ring as long as its file.
+                        os.pwrite(file.fileno(), data[: size - offset % size], offset % size)
                 os.fsync(file.fileno())
 
     def size(self):

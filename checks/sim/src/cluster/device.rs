@@ -112,7 +112,11 @@ impl Cluster {
             return;
         }
         let device = &mut self.nodes[run.node].device;
-        if device.hung_files.contains(&request.file().kind) {
+        let kind = match request.file().kind {
+            FileKind::Twin => FileKind::Log,
+            kind => kind,
+        };
+        if device.hung_files.contains(&kind) {
             return device.hung.push(Event::Disk(run, id, request));
         }
         if let Request::Read { file, .. } = &request {
@@ -213,6 +217,13 @@ impl Cluster {
             disk.flip_bit_at(file, offset)
                 .expect("memory does not fail");
         }
+    }
+
+    /// As another program would, while the node is down.
+    pub fn destroy_log(&mut self, node: NodeId) {
+        self.story(format_args!("log of {node} destroyed"));
+        (self.disk(node).inner()).truncate(self.file(FileKind::Log), 0);
+        self.liars.suspect(node);
     }
 
     /// The disk is no longer slow, hung or full.

@@ -164,6 +164,8 @@ impl Swarm {
             moves_copies: false,
             level: candor_mail::LEVEL,
         };
+        // A twin fills holes in the log, which the other runs leave to the peers.
+        swarm.config.has_twin = swarm.config.identity.0[2].is_multiple_of(3);
         // The identity is as random as a further draw would be.
         if swarm.config.identity.0[7].is_multiple_of(4) {
             let times = swarm.harms.len().div_ceil(12);

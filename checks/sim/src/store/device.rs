@@ -269,7 +269,7 @@ fn has_cause(harmed: &BTreeSet<FileKind>, kind: FileKind) -> bool {
     let causes: &[_] = match kind {
         Root => &[Root],
         MapA | MapB => &[Root, MapA, MapB],
-        Log | FileKind::Segment(_) => &[Root, MapA, MapB, Log],
+        Log | FileKind::Segment(_) | FileKind::Twin => &[Root, MapA, MapB, Log, FileKind::Twin],
         Pages => &FileKind::ALL,
     };
     causes.iter().any(|cause| harmed.contains(cause))

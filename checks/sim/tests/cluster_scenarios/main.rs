@@ -41,6 +41,7 @@ mod standby;
 mod storms;
 mod stray_roots;
 mod timelines;
+mod twins;
 mod two_liars;
 mod unraised_forcings;
 mod upgrades;

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_disk::{Cause, DiskError, TwinRoom};
+use candor_disk::{Cause, DiskError};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
     Epoch, Finding, IoId, JobId, LogError, Position, ReadErrorTimer, ReadId, Record, Store,
 };
 use roaring::RoaringBitmap;
+use smallvec::SmallVec;
 
 use crate::coordinator::Coordinator;
 use crate::dismissed::Dismissals;
@@ -59,8 +60,8 @@ pub(crate) struct Context {
     pub health: Health,
     /// As `health` last told them.
     pub suspects: BTreeMap<NodeId, Suspicion>,
-    /// The write that is being timed.
-    pub log_write: Option<(IoId, LogWrite)>,
+    /// The write that is being timed, with its requests to the log and the twin.
+    pub log_write: Option<(SmallVec<[IoId; 3]>, LogWrite)>,
     /// As the gauge last heard it.
     footprint: Footprint,
     pub cases: Cases,
@@ -299,8 +300,7 @@ impl Context {
     /// Why this copy should be given no more data, whatever the gauge says.
     pub fn no_room(&self) -> Option<NoRoom> {
         let is_refused = |error: &DiskError| error.cause == Cause::NoSpace;
-        (self.store.refused_write().is_some_and(is_refused)
-            || self.twin_room().0 == TwinRoom::Lacking)
+        (self.store.refused_write().is_some_and(is_refused))
             .then_some(NoRoom::DiskFull)
             .or(self.cannot_keep_last_source.then_some(NoRoom::LastSource))
     }
@@ -310,21 +310,9 @@ impl Context {
             .map_or_else(|| self.space.room(self.store.config().database), Err)
     }
 
-    fn twin_room(&self) -> (TwinRoom, u64) {
-        self.space.twin_room(self.store.config().database)
-    }
-
-    /// Whether the log has every committed record that this disk ever held. That it could be read
-    /// does not show that: the twin may have more, which a lie of the disk has hidden.
-    fn is_log_current(&self) -> bool {
-        let store = &self.store;
-        self.trusted && store.unread().is_none() && store.known_commit() <= store.end().position
-    }
-
     pub fn note_footprint(&mut self) {
-        let (room, reserve_bytes) = self.twin_room();
-        (self.store).set_short_twin((room != TwinRoom::Ample).then_some(reserve_bytes));
-        let footprint = Footprint::of(&self.store, self.is_log_current());
+        self.plan_twin();
+        let footprint = Footprint::of(&self.store);
         if std::mem::replace(&mut self.footprint, footprint) != footprint
             && (self.space).note_footprint(self.store.config().database, footprint)
         {
@@ -437,7 +425,10 @@ impl Context {
         use candor_disk::{DatabaseId, MemoryDisk};
         use candor_store::{Config, Identity, OpenMode, PageCache};
 
-        let config = Config::new(DatabaseId(0), Identity([1; 16]));
+        let config = Config {
+            has_twin: true,
+            ..Config::new(DatabaseId(0), Identity([1; 16]))
+        };
         let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
         let store = opening.finish(&MemoryDisk::new()).unwrap();
         Self::new(NodeId(0), DataFolderId(0), store, Pacer::default(), 0)

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use candor_disk::{FileKind, Request};
+use candor_disk::Request;
 use candor_store::IoId;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,7 @@ fn hangs(health: &Health, now: Duration, age: Duration, short_age: Duration) -> 
 /// the log's sync has only its own write.
 fn is_short(request: &Request) -> bool {
     match request {
-        Request::Write { file, sync, .. } => !sync || file.kind == FileKind::Log,
+        Request::Write { file, sync, .. } => !sync || file.kind.takes_commits(),
         Request::Read { .. } => true,
         _ => false,
     }
@@ -78,7 +78,10 @@ impl Context {
             self.slowest_since_claim = self.slowest_since_claim.max(took);
             self.pacer.disk_gauges().note_request(took, self.now);
         }
-        if let Some((_, write)) = self.log_write.take_if(|(of, _)| *of == id) {
+        if let Some((requests, _)) = &mut self.log_write {
+            requests.retain(|it| *it != id);
+        }
+        if let Some((_, write)) = self.log_write.take_if(|(requests, _)| requests.is_empty()) {
             write.end(self.now);
         }
     }
@@ -139,7 +142,7 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
-    use candor_disk::{DatabaseId, FileId};
+    use candor_disk::{DatabaseId, FileId, FileKind};
 
     use super::*;
 
@@ -238,7 +241,10 @@ mod tests {
         requests_take(&mut cx, STEP, 25);
         assert!(cx.disk_works());
         // This leaves no window, so changes wait for the checkpoint.
-        cx.store.set_short_twin(Some(0));
+        cx.store.plan_twin(candor_store::TwinPlan {
+            allowed_bytes: 0,
+            ..Default::default()
+        });
         assert!(!cx.disk_works());
     }
 }

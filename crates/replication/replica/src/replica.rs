@@ -215,13 +215,15 @@ impl Replica {
             Event::Io(id, request) => {
                 cx.io_began(id, &request);
                 self.repair.hedges.io_began(cx, id, &request);
-                if let Request::Write { file, .. } = request
-                    && file.kind == FileKind::Log
-                    && cx.log_write.is_none()
+                if let Request::Write { file, sync, .. } = request
+                    && (file.kind == FileKind::Log || (file.kind == FileKind::Twin && sync))
                 {
-                    cx.health
-                        .note_disk_of(file.database, &cx.pacer.disk_gauges());
-                    cx.log_write = Some((id, cx.health.begin_log_write(file.database, cx.now)));
+                    let (requests, _) = cx.log_write.get_or_insert_with(|| {
+                        (cx.health).note_disk_of(file.database, &cx.pacer.disk_gauges());
+                        let write = cx.health.begin_log_write(file.database, cx.now);
+                        (Default::default(), write)
+                    });
+                    requests.push(id);
                 }
                 cx.actions.push_back(Action::Io(id, request));
             }

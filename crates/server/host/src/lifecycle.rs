@@ -209,6 +209,7 @@ pub(crate) fn store_config(host: &Host, database: DatabaseId) -> Config {
     Config {
         log_bytes: host.layout().log_bytes,
         next_free_pages: Some(candor_mail::next_free_pages),
+        has_twin: true,
         reads_back: !Sabotage::NoReadBack.is_on(),
         ..Config::new(
             database,
@@ -229,15 +230,15 @@ async fn open(
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
     let opening = move || {
         incidents::recall_spell(&node, &volume);
-        volume.pacer.space().doubt_log(config.database);
         disk.release(config.database);
-        let unread = volume.set_aside.choose_log(config)?;
+        volume.set_aside.choose_log(config)?;
         if Sabotage::ThinCopies.is_on() {
             candor_store::thin::create(config, &*disk)?;
         }
-        let mut store = Store::open(config, cache, OpenMode::Salvage).finish(&*disk)?;
-        if let Some(finding) = unread {
-            store.note_unread(finding);
+        let store = Store::open(config, cache, OpenMode::Salvage).finish(&*disk)?;
+        if let records @ 1.. = store.records_from_twin() {
+            let database = config.database;
+            tracing::warn!("db{database}/twin has supplied {records} records that the log lacked");
         }
         Ok(store)
     };

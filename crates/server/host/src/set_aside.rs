@@ -3,7 +3,7 @@
 //! | entry | holds |
 //! |---|---|
 //! | `db<N>-<time>-diverged` | A whole copy whose log the database does not share |
-//! | `db<N>-<time>-forced` | A copy's log, maps and root before a forced activation, and its pages from beyond the kept log |
+//! | `db<N>-<time>-forced` | A copy's log, twin, maps and root before a forced activation, and its pages from beyond the kept log |
 //! | `db<N>-<time>-log` | A file that had taken one of the log's two names, and may have records that the other lacks |
 //!
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
@@ -125,7 +125,10 @@ impl SetAside {
         kept: Lsn,
     ) -> io::Result<Option<PathBuf>> {
         let is_empty = |kind| disk.length(FileId { database, kind }) == Ok(0);
-        if is_empty(FileKind::Log) && is_empty(FileKind::Pages) {
+        if [FileKind::Log, FileKind::Twin, FileKind::Pages]
+            .into_iter()
+            .all(is_empty)
+        {
             return Ok(None);
         }
         let entry = self.add(database, "forced", || {
@@ -134,7 +137,11 @@ impl SetAside {
             fs::create_dir_all(&partial)?;
             let segments = disk.segments(database).map_err(io::Error::other)?;
             let segments = segments.into_iter().map(FileKind::Segment);
-            for kind in FileKind::ALL.into_iter().chain(segments) {
+            for kind in FileKind::ALL
+                .into_iter()
+                .chain([FileKind::Twin])
+                .chain(segments)
+            {
                 let is_wanted = |piece: &[u8]| match kind {
                     FileKind::Pages => claimed_version(piece)
                         .is_some_and(|version| version.position >= kept.position || version > kept),
@@ -223,6 +230,8 @@ fn copy_pieces(
             "{unread} pieces of {file} cannot be read, so what is set aside lacks them"
         );
     }
+    // A twin's length says where its records lie.
+    target.set_len(length)?;
     target.sync_all()
 }
 

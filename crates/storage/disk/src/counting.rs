@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, ReadPath, SegmentName,
-    TwinNeed, TwinRoom,
 };
 
 /// Calls made, and bytes asked for, whether or not they succeeded.
@@ -105,8 +104,8 @@ impl<D: Disk> Disk for CountingDisk<D> {
         self.inner.read_path()
     }
 
-    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
-        self.inner.keep_twin(database, need)
+    fn has_harmed_twin(&self, database: DatabaseId) -> bool {
+        self.inner.has_harmed_twin(database)
     }
 
     fn space(&self) -> Option<DiskSpace> {

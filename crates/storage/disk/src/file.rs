@@ -22,6 +22,8 @@ pub enum FileKind {
     Root,
     /// Log that is kept beyond the ring. A copy has any number of these, and most often none.
     Segment(SegmentName),
+    /// A second place for the log since the checkpoint. It can be made anew, so a copy may lack it.
+    Twin,
 }
 
 /// The part of the log that a segment holds. It is in the file's name, where no bad block can spoil it.
@@ -64,18 +66,30 @@ impl FileKind {
             Self::MapB => "map-b",
             Self::Root => "root",
             Self::Segment(_) => "segment",
+            // No pattern that is meant for log files matches it.
+            Self::Twin => "twin",
         }
+    }
+
+    /// Whether commits wait for its writes.
+    pub fn takes_commits(self) -> bool {
+        matches!(self, Self::Log | Self::Twin)
+    }
+
+    /// Whether the copy can go on after a write or sync of it has failed, by giving the file up.
+    pub fn is_expendable(self) -> bool {
+        matches!(self, Self::Segment(_) | Self::Twin)
     }
 
     pub fn is_segment(self) -> bool {
         matches!(self, Self::Segment(_))
     }
 
-    /// Its place in [`Self::ALL`]. Segments count as log, in statistics and in filters of faults.
+    /// Its place in [`Self::ALL`]. Segments and the twin count as log, in statistics and in filters of faults.
     pub fn index(self) -> usize {
         match self {
             Self::Pages => 0,
-            Self::Log | Self::Segment(_) => 1,
+            Self::Log | Self::Segment(_) | Self::Twin => 1,
             Self::MapA => 2,
             Self::MapB => 3,
             Self::Root => 4,

@@ -1,4 +1,3 @@
-use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -14,13 +13,11 @@ use crate::deleted;
 use crate::handle::{Handle, Harm};
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::sparse::{self, may_be_sparse};
-use crate::twin::{self, SHORT_BELOW_BYTES, Twin, TwinNeed, TwinRoom};
+use crate::twin;
 use crate::{
     Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath,
     Request, SegmentName, Shortcut,
 };
-
-const TWIN_UPDATE_TIME: Duration = Duration::from_millis(100);
 
 /// Real files below one folder, with direct I/O where the file system allows it.
 pub struct FileDisk {
@@ -127,7 +124,6 @@ impl FileDisk {
             && let Ok(Some(Harm::Truncated { length })) = log.handle.harm()
         {
             tracing::error!("{file} was truncated while in use; its mail is saved from memory");
-            log.twin.iter().for_each(Twin::note_truncation);
             log.handle.accept_length(length);
             self.truncations_told.fetch_add(1, Ordering::SeqCst);
             return Err(DiskError::new(file, Operation::Write, Cause::Truncated));
@@ -163,9 +159,8 @@ impl FileDisk {
     ) -> io::Result<()> {
         let began = Instant::now();
         for database in databases {
-            let paths = FileKind::ALL.map(|kind| self.path(FileId { database, kind }));
-            let twin = paths[0].with_file_name(twin::TWIN_NAME);
-            for path in paths.into_iter().chain([twin]) {
+            let kinds = FileKind::ALL.into_iter().chain([FileKind::Twin]);
+            for path in kinds.map(|kind| self.path(FileId { database, kind })) {
                 while Handle::is_in_use(&path) {
                     if began.elapsed() >= patience {
                         let problem = format!(
@@ -186,28 +181,21 @@ impl FileDisk {
     }
 
     fn opened(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
-        let open = self.find_or_open(file, create)?;
-        if let Some(twin) = &open.twin {
-            twin.fill_gaps_of(&open.handle)?;
-        }
-        Ok(open)
-    }
-
-    fn find_or_open(&self, file: FileId, mut create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(open) = self.files.get(file) {
             return Ok(open);
         }
         self.expect_attached()?;
         let path = self.path(file);
+        if file.kind == FileKind::Twin {
+            self.expect_log_in_place(file.database)?;
+        }
         if create && let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
-        let twin = (file.kind == FileKind::Log).then(|| Twin::beside(&path));
-        if let Some(twin) = &twin {
+        if file.kind == FileKind::Log {
             deleted::restore_first_name(&path)?;
-            create |= twin.exists()?;
         }
-        let open = OpenFile::new(Handle::open(&path, create)?, twin);
+        let open = OpenFile::new(Handle::open(&path, create)?);
         // A disk may hold more segments than a process can keep open.
         Ok(match file.kind.is_segment() {
             true => Arc::new(open),
@@ -224,12 +212,20 @@ impl FileDisk {
     ) -> Result<T, DiskError> {
         let create = operation == Operation::Write;
         let open = match self.opened(file, create) {
-            Err(error) if !create && error.kind() == ErrorKind::NotFound => return Ok(T::default()),
+            Err(error) if !create && is_absence(file, &error) => return Ok(T::default()),
             open => open.map_err(|error| DiskError::new(file, Operation::Open, error))?,
         };
         let result = work(&open);
         self.note_read_path(open.handle.read_path());
-        result.map_err(|error| DiskError::new(file, operation, error))
+        let result = result.map_err(|error| DiskError::new(file, operation, error));
+        if file.kind == FileKind::Twin && operation != Operation::Read {
+            result
+                .as_ref()
+                .err()
+                .into_iter()
+                .for_each(twin::report_failure);
+        }
+        result
     }
 
     fn note_read_path(&self, path: ReadPath) {
@@ -252,11 +248,20 @@ impl FileDisk {
         Err(io::Error::other(problem))
     }
 
-    /// After a sync of `file`. Commits wait for the log's syncs, so those look for no name.
+    /// It is not if another disk has been mounted over its folder. That disk's twin is not ours.
+    fn expect_log_in_place(&self, database: DatabaseId) -> io::Result<()> {
+        let kind = FileKind::Log;
+        let log = FileId { database, kind };
+        (self.files.get(log)).map_or(Ok(()), |open| self.expect_in_place(log, &open))
+    }
+
+    /// After a sync of `file`. Commits wait for the syncs of the log and its twin, so those look for no name.
     fn expect_names(&self, file: FileId, open: &OpenFile) -> io::Result<()> {
         let kind = FileKind::Log;
         let log = FileId { kind, ..file };
-        if file != log {
+        if file.kind == FileKind::Twin {
+            twin::expect_unharmed(&open.handle)?;
+        } else if file != log {
             self.expect_in_place(file, open)?;
             if let Some(open) = self.files.get(log) {
                 self.expect_in_place(log, &open)?;
@@ -290,6 +295,12 @@ impl FileDisk {
     }
 }
 
+/// A folder that has taken the twin's name holds no records, so it must not keep the copy waiting.
+fn is_absence(file: FileId, error: &io::Error) -> bool {
+    error.kind() == ErrorKind::NotFound
+        || (file.kind == FileKind::Twin && error.kind() == ErrorKind::IsADirectory)
+}
+
 impl Disk for FileDisk {
     fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError> {
         Span::of_read(file, offset, into)?;
@@ -307,17 +318,18 @@ impl Disk for FileDisk {
         let span = Span::of_write(file, offset, from)?;
         self.expect_whole_log(file)?;
         self.run(file, Operation::Write, |open| {
-            // The others are small, and seldom written.
-            if matches!(file.kind, FileKind::Pages | FileKind::Log) {
-                open.handle.grow_ahead(offset..span.end_offset());
+            match file.kind {
+                FileKind::Pages | FileKind::Log => {
+                    open.handle.grow_ahead(offset..span.end_offset())
+                }
+                FileKind::Twin => twin::prepare_write(&open.handle, span.end_offset())?,
+                // The others are small, and seldom written.
+                _ => {}
             }
             let written = match from.iter().any(|it| may_be_sparse(file, it)) {
                 true => sparse::write(&open.handle, file, offset, from),
                 false => open.handle.write(offset, from),
             };
-            if let (Some(twin), Ok(())) = (&open.twin, &written) {
-                twin.write(&open.handle, offset..span.end_offset(), from);
-            }
             open.note_write();
             written
         })
@@ -326,10 +338,7 @@ impl Disk for FileDisk {
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
         let synced = self.run(file, Operation::Sync, |open| {
             let writes = open.writes();
-            match &open.twin {
-                Some(twin) => twin.sync_with(&open.handle)?,
-                None => open.handle.sync()?,
-            }
+            open.handle.sync()?;
             self.expect_names(file, open)?;
             if !open.was_ever_synced() {
                 self.sync_entries(file)?;
@@ -337,7 +346,7 @@ impl Disk for FileDisk {
             open.note_sync(writes);
             Ok(())
         });
-        if file.kind.is_segment() {
+        if file.kind.is_expendable() {
             return synced;
         }
         // The copy will be opened again. It must not find the old descriptors, which may be dead,
@@ -368,7 +377,16 @@ impl Disk for FileDisk {
     }
 
     fn remove(&self, file: FileId) -> Result<(), DiskError> {
-        match (self.expect_attached()).and_then(|()| fs::remove_file(self.path(file))) {
+        let remove = || {
+            self.expect_attached()?;
+            if file.kind == FileKind::Twin {
+                self.expect_log_in_place(file.database)?;
+                self.files.close_one(file);
+                tracing::info!("{file} is made anew");
+            }
+            fs::remove_file(self.path(file))
+        };
+        match remove() {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 Err(DiskError::new(file, Operation::Remove, error))
             }
@@ -380,32 +398,14 @@ impl Disk for FileDisk {
         self.run(file, Operation::Read, |open| open.handle.length())
     }
 
-    /// What the logs' twins hold beyond their reserves counts as free, since they give that up in
-    /// need. A node asks several times a second, so outdated twins are worked on here too.
     fn space(&self) -> Option<DiskSpace> {
-        let mut space = DiskSpace::of_folder(&self.folder)?;
-        let logs = self.files.logs();
-        let log_bytes = logs.iter().filter_map(|it| it.handle.length().ok());
-        let whole_from_bytes = LazyCell::new(|| 2 * SHORT_BELOW_BYTES + log_bytes.sum::<u64>());
-        let (deadline, mut held, mut reserved) = (Instant::now() + TWIN_UPDATE_TIME, 0, 0);
-        for (twin, log) in (logs.iter()).filter_map(|it| Some((it.twin.as_ref()?, &it.handle))) {
-            if space.free_bytes < SHORT_BELOW_BYTES {
-                twin.make_short();
-            } else if twin.is_short() && space.free_bytes >= *whole_from_bytes {
-                twin.make_whole();
-            }
-            (held, reserved) = (held + twin.held_bytes(), reserved + twin.reserve_bytes());
-            twin.update(log, deadline);
-        }
-        space.free_bytes =
-            (space.total_bytes).min((space.free_bytes + held).saturating_sub(reserved));
-        Some(space)
+        DiskSpace::of_folder(&self.folder)
     }
 
-    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
-        let kind = FileKind::Log;
-        let keep = |log: Arc<OpenFile>| Some(log.twin.as_ref()?.keep_room(&log.handle, need));
-        (self.files.get(FileId { database, kind }).and_then(keep)).unwrap_or_default()
+    fn has_harmed_twin(&self, database: DatabaseId) -> bool {
+        let kind = FileKind::Twin;
+        let file = FileId { database, kind };
+        (self.files.get(file)).is_some_and(|it| twin::is_harmed(&it.handle, &self.path(file)))
     }
 
     fn release(&self, database: DatabaseId) {

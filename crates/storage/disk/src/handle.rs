@@ -117,17 +117,6 @@ impl Handle {
         rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(from)).ok()
     }
 
-    /// `None` if only holes follow, or if the file system cannot tell.
-    pub fn next_data(&self, from: u64) -> Option<u64> {
-        rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(from)).ok()
-    }
-
-    /// How much of the disk it takes.
-    pub fn held_bytes(&self) -> io::Result<u64> {
-        let found = rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::BLOCKS)?;
-        Ok(found.stx_blocks * 512)
-    }
-
     /// Whether these bytes lie within the file, and have no data on the device.
     pub fn is_hole(&self, bytes: Range<u64>) -> bool {
         match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(bytes.start)) {
@@ -225,6 +214,10 @@ impl Handle {
         Ok((length < known_length)
             .then_some(Harm::Truncated { length })
             .or((names == 0).then_some(Harm::Deleted)))
+    }
+
+    pub fn known_length(&self) -> u64 {
+        self.known_length.load(Ordering::Acquire)
     }
 
     pub fn accept_length(&self, length: u64) {

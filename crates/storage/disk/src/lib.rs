@@ -37,7 +37,6 @@ pub use page_cache::ReadPath;
 pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
-pub use twin::{TWIN_NAME, TwinNeed, TwinRoom, mark_twin_outdated};
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///
@@ -88,9 +87,9 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// Gives the twin of the database's log the room that it needs. Only real files have twins.
-    fn keep_twin(&self, _database: DatabaseId, _need: &TwinNeed) -> TwinRoom {
-        TwinRoom::Ample
+    /// Whether another program has deleted, renamed or truncated the twin of the database's log.
+    fn has_harmed_twin(&self, _database: DatabaseId) -> bool {
+        false
     }
 
     /// The database's segments, in order.
@@ -141,8 +140,8 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
         D::space(self)
     }
 
-    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
-        D::keep_twin(self, database, need)
+    fn has_harmed_twin(&self, database: DatabaseId) -> bool {
+        D::has_harmed_twin(self, database)
     }
 
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {

@@ -7,13 +7,10 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::handle::Handle;
-use crate::twin::Twin;
 use crate::{DatabaseId, FileId};
 
 pub(crate) struct OpenFile {
     pub handle: Handle,
-    /// Only a log has one.
-    pub twin: Option<Twin>,
     /// Counts the writes that have ended and need a sync.
     writes: AtomicU64,
     /// How many of them a sync has covered.
@@ -22,10 +19,9 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     /// An existing file starts unsynced too: whoever wrote or created it may have died too early.
-    pub fn new(handle: Handle, twin: Option<Twin>) -> Self {
+    pub fn new(handle: Handle) -> Self {
         Self {
             handle,
-            twin,
             writes: 1.into(),
             synced: 0.into(),
         }
@@ -66,9 +62,9 @@ impl OpenFiles {
         self.0.read().get(&file).filter(|open| fits(open)).cloned()
     }
 
-    pub fn logs(&self) -> Vec<Arc<OpenFile>> {
-        let files = self.0.read();
-        Vec::from_iter(files.values().filter(|it| it.twin.is_some()).cloned())
+    pub fn close_one(&self, file: FileId) {
+        let closing = self.0.write().remove(&file);
+        drop(closing);
     }
 
     /// If another thread was quicker, its file is returned instead.

@@ -3,20 +3,17 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Instant;
 
 use crate::block::Span;
-use crate::handle::{Handle, MOST_SLICES};
+use crate::handle::MOST_SLICES;
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::sparse::may_be_sparse;
-use crate::twin::{self, State};
-use crate::{Buffer, DiskError, FileKind, Operation, Outcome, Request};
+use crate::{Buffer, DiskError, FileKind, Operation, Outcome, Request, twin};
 
 /// A descriptor on which one vectored read or write does all that a request asks. The transfer
 /// must be flagged `RWF_NOWAIT`, and `RWF_DSYNC` if the request asks for a sync.
 pub struct Shortcut {
     open: Arc<OpenFile>,
-    twin: Option<Arc<Handle>>,
     files: Arc<OpenFiles>,
 }
 
@@ -35,33 +32,18 @@ impl Shortcut {
         let file = request.file();
         let span = Span::new(file, Operation::Read, offset, request.bytes()).ok()?;
         // The syncs of other files also look whether anything was deleted.
-        if pieces > MOST_SLICES || (sync && file.kind != FileKind::Log) {
+        if pieces > MOST_SLICES || (sync && !file.kind.takes_commits()) {
             return None;
         }
         // `RWF_DSYNC` vouches for its own bytes alone, so all else must be durable already.
         let open = files.get_if(file, |open| {
             open.handle.is_plain_through(span.end_offset()) && (!sync || open.is_synced())
         })?;
-        let written_twin =
-            (open.twin.as_ref()).filter(|_| matches!(request, Request::Write { .. }));
-        let twin = match written_twin.map(|it| it.state()) {
-            None => None,
-            Some(State::Absent { until }) if Instant::now() < until => None,
-            Some(State::Present(twin)) if twin.is_plain_through(span.end_offset()) => Some(twin),
-            // It takes a thread to begin, update or lengthen a twin, and to write a short one.
-            Some(_) => return None,
-        };
         let files = files.clone();
-        Some(Self { open, twin, files })
-    }
-
-    /// A second descriptor, which needs the same write. The two may run side by side.
-    pub fn twin(&self) -> Option<BorrowedFd<'_>> {
-        self.twin.as_ref().map(|twin| twin.as_fd())
+        Some(Self { open, files })
     }
 
     /// Makes the request's result of the transfer's, and of the `pieces` that a read filled.
-    /// If the twin has not taken all of a write that succeeded, pass what it took.
     /// `None` means that it has to be [run](Request::run) after all, which is safe at any point.
     pub fn conclude(
         self,
@@ -73,20 +55,23 @@ impl Shortcut {
             (Request::Read { .. }, Ok(present)) if present == request.bytes() => {
                 Some(Ok(Outcome::Read { pieces, present }))
             }
-            (Request::Write { sync, .. }, Ok(written)) if written == request.bytes() => {
+            (Request::Write { sync, file, .. }, Ok(written)) if written == request.bytes() => {
                 if !sync {
                     self.open.note_write();
-                } else if !matches!(self.open.handle.harm(), Ok(None))
-                    || (self.twin).is_some_and(|twin| twin::expect_unharmed(&twin).is_err())
-                {
+                }
+                if file.kind.takes_commits() && !matches!(self.open.handle.harm(), Ok(None)) {
                     return None;
                 }
                 Some(Ok(Outcome::Done))
             }
             // It may have been the sync that failed, and a second one could wrongly succeed.
             (&Request::Write { file, sync, .. }, Err(error)) if sync && !is_refusal(&error) => {
-                self.files.close(file.database, &[]);
-                Some(Err(DiskError::new(file, Operation::Sync, error)))
+                let error = DiskError::new(file, Operation::Sync, error);
+                match file.kind {
+                    FileKind::Twin => twin::report_failure(&error),
+                    _ => self.files.close(file.database, &[]),
+                }
+                Some(Err(error))
             }
             _ => None,
         }

@@ -25,13 +25,11 @@ use priority::{Priorities, URGENT};
 pub const CAPACITY: usize = 127;
 /// Stands for the bell where other entries have the number of their slot.
 const BELL: u64 = u64::MAX;
-/// Added to the number of its slot in the entry that writes to a log's twin.
-const TWIN: u64 = 1 << 32;
 
 /// Belongs to the thread that made it: the kernel refuses any other.
 pub struct Ring<T> {
     uring: IoUring,
-    /// A flight stays in its slot, with its buffers untouched, until all its entries have ended.
+    /// A flight stays in its slot, with its buffers untouched, until its entry has ended.
     slots: Vec<Option<(Flight, T)>>,
     free: Vec<usize>,
     bell: Bell,
@@ -52,7 +50,7 @@ impl<T> Ring<T> {
         // With deferred work, completions do not interrupt the thread, and are reaped in batches.
         let uring = (IoUring::builder().setup_single_issuer())
             .setup_defer_taskrun()
-            .build(2 * CAPACITY as u32 + 1)?;
+            .build(CAPACITY as u32 + 1)?;
         let mut ring = Self {
             uring,
             slots: (0..CAPACITY).map(|_| None).collect(),
@@ -97,11 +95,8 @@ impl<T> Ring<T> {
         };
         let priority = self.priorities.next(&request);
         let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
-        let (entry, of_twin) = flight.entries(self.omits_syncs, priority);
+        let entry = flight.entry(self.omits_syncs, priority);
         self.push(&entry.user_data(slot as u64));
-        if let Some(entry) = of_twin {
-            self.push(&entry.user_data(slot as u64 + TWIN));
-        }
         None
     }
 
@@ -119,14 +114,10 @@ impl<T> Ring<T> {
                 self.hears_bell = cqueue::more(completion.flags());
                 continue;
             }
-            let slot = (completion.user_data() % TWIN) as usize;
-            let (flight, _) = self.slots[slot].as_mut().expect("an entry ends once");
-            if !flight.note_end(completion.user_data() >= TWIN, completion.result()) {
-                continue;
-            }
-            let (flight, tag) = self.slots[slot].take().expect("it was just there");
+            let slot = completion.user_data() as usize;
+            let (flight, tag) = self.slots[slot].take().expect("an entry ends once");
             self.free.push(slot);
-            endings.push((tag, flight.land()));
+            endings.push((tag, flight.land(completion.result())));
         }
         match entered {
             Err(error) if endings.is_empty() && error.kind() != io::ErrorKind::Interrupted => {
@@ -140,10 +131,10 @@ impl<T> Ring<T> {
     fn push(&mut self, entry: &squeue::Entry) {
         // SAFETY: what the entry points to must stay valid until its completion. The bell's entry and the
         // empty write point to no memory. Any other points to heap memory that a flight in `slots` owns, as it
-        // owns the descriptors. Nothing touches or frees that memory before all the flight's completions
-        // have been read, not even `drop`.
+        // owns the descriptor. Nothing touches or frees that memory before the flight's completion
+        // has been read, not even `drop`.
         let pushed = unsafe { self.uring.submission().push(entry) };
-        pushed.expect("the queue has room for two entries a slot, and for the bell");
+        pushed.expect("the queue has room for an entry a slot, and for the bell");
     }
 }
 

@@ -21,8 +21,9 @@ pub(crate) struct Priorities {
 
 impl Priorities {
     pub fn next(&mut self, request: &Request) -> u16 {
-        let is_commit = matches!(request, Request::Write { sync: true, .. });
-        self.commits += u64::from(is_commit);
+        // A commit may also wait for a write of the log that is not synced, which shares its turn.
+        let is_commit = matches!(request, Request::Write { file, .. } if file.kind.takes_commits());
+        self.commits += u64::from(matches!(request, Request::Write { sync: true, .. }));
         match self.may_be_urgent && is_commit && !self.commits.is_multiple_of(ROUND) {
             true => URGENT,
             false => ORDINARY,

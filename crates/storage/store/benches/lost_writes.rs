@@ -84,7 +84,7 @@ impl Trial {
                 FileKind::Pages => Loss::PageOnly,
                 FileKind::MapA | FileKind::MapB => Loss::AndMap,
                 FileKind::Root => Loss::AndMapAndRoot,
-                FileKind::Log | FileKind::Segment(_) => Loss::WholeDisk,
+                FileKind::Log | FileKind::Segment(_) | FileKind::Twin => Loss::WholeDisk,
             };
             if self.loss >= lost_from {
                 replace(&driver.disk, kind, contents(&earlier, kind));

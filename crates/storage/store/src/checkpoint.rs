@@ -14,11 +14,16 @@ pub(crate) struct Plan {
     pub parts: MapParts,
     /// The parts are the whole map, and start a new file.
     pub snapshot: bool,
+    /// Some of the log before the new checkpoint was synced only in the twin.
+    pub syncs_log: bool,
 }
 
 pub(crate) async fn persist(io: &Io, config: &Config, plan: Plan) -> Result<Root, DiskError> {
     let mut root = plan.root;
     io.sync(config.file(FileKind::Pages)).await?;
+    if plan.syncs_log {
+        io.sync(config.file(FileKind::Log)).await?;
+    }
     if plan.snapshot {
         let other = map_in_use(io, config).await;
         let other = other.filter(|it| it.generation != root.map.generation);

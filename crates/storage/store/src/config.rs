@@ -27,6 +27,11 @@ pub struct Config {
     // (journal/read-back.md). Off here, since a caller that never reads back would keep its log for
     // good. Turn it on in any that does, as every node does.
     pub reads_back: bool,
+    /// The log since the checkpoint has a second file. See [`crate::Store::plan_twin`].
+    // Keeps the mail if another program destroys every copy's log, for a second write of the log on
+    // the leader (journal/a-twin-on-one-disk.md). Off here, since only a caller with other copies
+    // can say when the twin may be overwritten. Turn it on in any such caller, as every node does.
+    pub has_twin: bool,
     /// With this, a start looks at the pages that a lost log tail would have written first.
     pub next_free_pages: Option<NextFreePages>,
 }
@@ -41,6 +46,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(60),
             old_log_after: Duration::from_secs(3600),
             reads_back: false,
+            has_twin: false,
             next_free_pages: None,
         }
     }

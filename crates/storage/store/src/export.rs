@@ -173,6 +173,7 @@ impl MapImage {
             genesis.write(&io, &config).await?;
             genesis.marks.clear();
             let plan = Plan {
+                syncs_log: false,
                 root: Root {
                     read_back_from: self.point.position,
                     ..genesis.successor(self.point, self.point.position)

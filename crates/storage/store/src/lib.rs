@@ -46,5 +46,6 @@ pub use routine::{Routine, Step};
 pub use set_aside::{SetAsideCopy, SetAsideSnapshot, WantedPages};
 pub use sparse::{SPARSE_WORDS, make_sparse_if_marked, mark_sparse};
 pub use store::{
-    CheckReport, Deleting, OpeningRetries, ReadErrorTimer, SegmentBytes, SegmentOutcome, Store,
+    CheckReport, Deleting, MIN_TWIN_BYTES, OpeningRetries, ReadErrorTimer, SegmentBytes,
+    SegmentOutcome, Store, TwinPlan, TwinUse,
 };

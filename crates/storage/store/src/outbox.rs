@@ -54,6 +54,7 @@ pub(crate) enum Then {
     },
     LogBlockRead(Position),
     LogWritten,
+    TwinWritten,
     RepairsSynced,
     Resume(Routine<Finished>),
 }
@@ -92,8 +93,9 @@ impl Outbox {
     pub fn submit(&mut self, request: Request, then: Then) {
         self.next_id += 1;
         let id = IoId(self.next_id);
-        // A segment that the disk refuses is given up whole, so that it frees its room.
-        let is_retried = matches!(request, Request::Write { file, .. } if !file.kind.is_segment());
+        // A segment or twin that the disk refuses is given up whole, so that it frees its room.
+        let is_retried =
+            matches!(request, Request::Write { file, .. } if !file.kind.is_expendable());
         let write = is_retried.then(|| request.clone());
         self.in_flight.insert(id, InFlight { then, write });
         self.push(Event::Io(id, request));

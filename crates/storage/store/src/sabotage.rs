@@ -113,6 +113,8 @@ pub enum Sabotage {
     DeleteLastSource,
     /// A new timeline leaves the placement's number as it was, like the release before.
     KeepPlacementNumber,
+    /// A reply does not wait for the checkpoint that stands in for a missing twin.
+    ReplyWithoutTwin,
 }
 
 impl Sabotage {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use candor_disk::{Buffer, FileKind};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{BackwardReader, Epochs, Run, Segment};
+use crate::log::{BackwardReader, Epochs, Record, Run, Segment};
 use crate::map::FlushMap;
 use crate::page::{self, Fingerprint, Stamp};
 use crate::rebuild::{self, Patchwork};
@@ -41,6 +41,8 @@ pub struct SetAsideCopy {
     end: Position,
     /// The changes that its page file may lack, in order.
     tail: Arc<[(PageId, Position)]>,
+    /// The records that only its twin has.
+    in_twin: Arc<[Record]>,
 }
 
 impl SetAsideCopy {
@@ -55,6 +57,7 @@ impl SetAsideCopy {
                     epochs: Epochs::default(),
                     end: Position(0),
                     tail: Arc::default(),
+                    in_twin: Arc::default(),
                 };
             };
             Self::with_map(config, found).0
@@ -82,6 +85,7 @@ impl SetAsideCopy {
             epochs: map.epochs.clone(),
             end: found.scan.end.position,
             tail: tail.into(),
+            in_twin: found.scan.twin.supplied.into(),
         };
         (copy, map)
     }
@@ -151,7 +155,7 @@ impl SetAsideCopy {
     async fn rebuild(&self, io: &Io, epochs: &Epochs, stamp: Stamp) -> Option<VerifiedPage> {
         let start = Position(self.end.0.saturating_sub(self.config.log_bytes));
         let segments: Vec<Segment> = self.segments.of_log().collect();
-        let history = BackwardReader::new(start, epochs.clone(), segments, Vec::new());
+        let history = BackwardReader::new(start, epochs.clone(), segments, self.in_twin.to_vec());
         let pages = vec![Patchwork::new(stamp, None, usize::MAX)];
         let (mut images, _) = rebuild::rebuild(io, &self.config, history, pages).await;
         VerifiedPage::check(images.pop()?.1, stamp).ok()

@@ -372,10 +372,8 @@ impl Database {
     fn release(&mut self) {
         let applied = self.replica.store().applied().position;
         self.claims.forget_up_to(applied);
-        while let Some((_, id)) = self
-            .awaiting_commit
-            .pop_front_if(|(end, _)| *end <= applied)
-        {
+        let saved = applied.min(self.replica.store().saved_twice());
+        while let Some((_, id)) = self.awaiting_commit.pop_front_if(|(end, _)| *end <= saved) {
             self.ready.push_back(id);
         }
         while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {

@@ -302,6 +302,7 @@ impl Retention {
     /// The node's regular call.
     pub fn patrol(&mut self, cx: &mut Context) {
         self.report_bytes(cx);
+        cx.patrol_twin();
         cx.store.zero_old_log(cx.now, safe_through(cx));
         let unarchived = cx.pacer.unarchived(cx.store.config().database);
         self.has_given_up_log &= cx.sound_through == Position(0)

@@ -1,13 +1,11 @@
 //! How large a copy's files will be once all that is in its log has been written out.
 
-use candor_disk::{Cause, FileKind, TwinNeed};
+use candor_disk::FileKind;
 use candor_store::sabotage::Sabotage;
 use candor_store::{PAGE_BYTES, Store};
 
 /// Sizes are rounded up to this, so that most commits change no footprint.
 const STEP_BYTES: u64 = 128 << 10;
-/// A short twin gets a sample for each such step of the log.
-const TWIN_STEP_BYTES: u64 = 512 << 10;
 /// A map file holds a snapshot of at most 12 bytes a page, and deltas of half as much again.
 const MAP_BYTES_A_PAGE: u64 = 22;
 /// However small its snapshot, it takes 256 KiB of deltas before the next.
@@ -45,11 +43,10 @@ pub(crate) struct Footprint {
     pub ring_bytes: u64,
     /// It has run for an hour, so it is no trial, and takes its whole ring however much is free.
     pub is_established: bool,
-    pub twin: TwinNeed,
 }
 
 impl Footprint {
-    pub fn of(store: &Store, is_log_current: bool) -> Self {
+    pub fn of(store: &Store) -> Self {
         let (end, ring_bytes) = (store.end().position, store.config().log_bytes);
         // Which pages those records add is not known yet, so they count by their length.
         let unapplied = end - store.applied().position;
@@ -63,17 +60,6 @@ impl Footprint {
             log_bytes: end.0.min(ring_bytes).next_multiple_of(STEP_BYTES),
             ring_bytes,
             is_established: store.has_old_log(),
-            twin: TwinNeed {
-                ring_bytes,
-                checkpoint: store.checkpoint().position.0,
-                end: end.0.next_multiple_of(TWIN_STEP_BYTES),
-                // The gauge knows it.
-                reserve_bytes: 0,
-                is_copy_stuck: store
-                    .refused_write()
-                    .is_some_and(|it| it.cause == Cause::NoSpace),
-                is_log_current,
-            },
         }
     }
 
@@ -96,8 +82,8 @@ impl Footprint {
                 (MIN_MAP_BYTES + bytes).next_multiple_of(STEP_BYTES)
             }
             FileKind::Root => ROOT_BYTES,
-            // They are written whole, and only into space that is free.
-            FileKind::Segment(_) => 0,
+            // They take all their blocks at once, and only from space that is free.
+            FileKind::Segment(_) | FileKind::Twin => 0,
         }
     }
 }

@@ -14,12 +14,14 @@
 mod footprint;
 #[cfg(test)]
 mod tests;
+mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use candor_disk::{DatabaseId, Disk, DiskSpace, FileId, FileKind, TwinRoom};
+use candor_disk::{DatabaseId, Disk, DiskSpace, FileId, FileKind};
+use candor_store::MIN_TWIN_BYTES;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +43,8 @@ const UNCOMMITTED_BYTES: u64 = 16 * MIB;
 const MAX_RESERVES_BYTES: u64 = 128 * MIB;
 const MIN_RESERVE_BYTES: u64 = MIB / 4;
 const MAX_RESERVE_BYTES: u64 = 8 * MIB;
-const MIN_TWIN_RESERVE_BYTES: u64 = 4 * MIB;
+/// Twins grow beyond their least size only with more than this to spare.
+const LARGE_TWINS_FROM_BYTES: u64 = 128 * MIB;
 /// Enough to flag every other one of five million messages.
 const MAX_FLAG_RESERVE_BYTES: u64 = 32 * MIB;
 /// With less to spare, the rings take all their space before another program can. Until then they
@@ -137,8 +140,8 @@ struct State {
     files: BTreeMap<FileId, Holding>,
     /// Since the latest sample began. What it finds of their files may no longer be true.
     forgotten: BTreeSet<DatabaseId>,
-    /// Each with the size of its reserve.
-    twins: BTreeMap<DatabaseId, (TwinRoom, u64)>,
+    /// Their copies have not heard of that yet.
+    harmed_twins: BTreeSet<DatabaseId>,
     report: Option<SpaceReport>,
 }
 
@@ -159,7 +162,7 @@ impl SpaceGauge {
         let Some(before) = disk.space() else {
             return;
         };
-        self.keep_twins(disk, before);
+        self.look_at_twins(disk);
         let shortfalls = {
             let mut state = self.state.lock();
             state.forgotten.clear();
@@ -200,22 +203,28 @@ impl SpaceGauge {
         state.assess();
     }
 
-    fn keep_twins(&self, disk: &dyn Disk, space: DiskSpace) {
-        let copies = self.state.lock().copies.clone();
-        let share_mib = space.total_bytes / 20 / copies.len().max(1) as u64 / MIB;
-        let reserve_bytes = (share_mib * MIB).clamp(MIN_TWIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
-        for (database, mut footprint) in copies {
-            footprint.twin.reserve_bytes = reserve_bytes;
-            let room = disk.keep_twin(database, &footprint.twin);
-            self.state
-                .lock()
-                .twins
-                .insert(database, (room, reserve_bytes));
-        }
+    /// An idle log has no write that would notice harm to its twin.
+    fn look_at_twins(&self, disk: &dyn Disk) {
+        let mut databases = BTreeSet::from_iter(self.state.lock().copies.keys().copied());
+        databases.retain(|&it| disk.has_harmed_twin(it));
+        self.state.lock().harmed_twins = databases;
     }
 
-    pub(crate) fn twin_room(&self, database: DatabaseId) -> (TwinRoom, u64) {
-        (self.state.lock().twins.get(&database).copied()).unwrap_or_default()
+    pub(crate) fn take_harm_to_twin(&self, database: DatabaseId) -> bool {
+        self.state.lock().harmed_twins.remove(&database)
+    }
+
+    /// The size to which each twin may grow, and the larger one that it may keep. Twins take a
+    /// quarter of the spare space at most, and shrink before new mail would be refused.
+    pub(crate) fn twin_sizes(&self) -> (u64, u64) {
+        let state = self.state.lock();
+        let Some(report) = state.report else {
+            return (u64::MAX, u64::MAX);
+        };
+        let copies = state.copies.len().max(1) as u64;
+        let least = (report.total_bytes / 20 / copies).clamp(MIN_TWIN_BYTES, 2 * MIN_TWIN_BYTES);
+        let share = report.spare_bytes.saturating_sub(LARGE_TWINS_FROM_BYTES) / copies;
+        (1 << least.max(share / 4).ilog2(), least.max(share))
     }
 
     /// `None` if the disk does not tell its size.
@@ -239,13 +248,6 @@ impl SpaceGauge {
         self.state.lock().copies.remove(&database);
     }
 
-    /// For a copy that is about to open. What its last run knew of the log no longer counts.
-    pub fn doubt_log(&self, database: DatabaseId) {
-        if let Some(footprint) = self.state.lock().copies.get_mut(&database) {
-            footprint.twin.is_log_current = false;
-        }
-    }
-
     /// For a copy that has just been opened, or harmed. Its files may not be the ones that were measured.
     pub(crate) fn forget_files(&self, database: DatabaseId) {
         let mut state = self.state.lock();
@@ -257,13 +259,8 @@ impl SpaceGauge {
     /// is using up the reserves, which then cannot wait for the next sample.
     pub(crate) fn note_footprint(&self, database: DatabaseId, footprint: Footprint) -> bool {
         let mut state = self.state.lock();
-        let last = state.copies.insert(database, footprint);
+        state.copies.insert(database, footprint);
         state.assess();
-        if last.is_some_and(|it| it.twin != footprint.twin)
-            && (state.twins.get(&database)).is_some_and(|it| it.0 != TwinRoom::Ample)
-        {
-            return true;
-        }
         let Some(disk) = state.disk.filter(|disk| disk.free_bytes > 0) else {
             return false;
         };

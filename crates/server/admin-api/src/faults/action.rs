@@ -64,7 +64,7 @@ impl FileName {
     pub fn of(kind: FileKind) -> Self {
         match kind {
             FileKind::Pages => Self::Pages,
-            FileKind::Log | FileKind::Segment(_) => Self::Log,
+            FileKind::Log | FileKind::Segment(_) | FileKind::Twin => Self::Log,
             FileKind::MapA | FileKind::MapB => Self::Map,
             FileKind::Root => Self::Root,
         }

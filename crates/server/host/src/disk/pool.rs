@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use candor_disk::{Buffer, Disk, FileKind, Outcome, READ_ATTEMPTS, Request};
+use candor_disk::{Buffer, Disk, Outcome, READ_ATTEMPTS, Request};
 use parking_lot::{Condvar, Mutex};
 
 use super::Then;
@@ -27,7 +27,7 @@ impl Pool {
     pub fn new(disk: Arc<dyn Disk>, tidy_up: fn()) -> Self {
         Self {
             disk,
-            // Each copy has one log write in flight at most, which bounds these.
+            // Each copy has one group of records in flight at most, which bounds these.
             log: Workers::new("disk-log", usize::MAX, || ()),
             reads: Workers::new("disk-read", READ_THREADS, tidy_up),
             background: Workers::new("disk-write", BACKGROUND_THREADS, tidy_up),
@@ -37,7 +37,7 @@ impl Pool {
     pub fn submit(&self, request: Request, then: Then) {
         let workers = match &request {
             Request::Read { .. } | Request::Length { .. } | Request::Segments { .. } => &self.reads,
-            Request::Write { file, .. } if file.kind == FileKind::Log => &self.log,
+            Request::Write { file, .. } if file.kind.takes_commits() => &self.log,
             Request::Write { .. } | Request::Sync { .. } | Request::Remove { .. } => {
                 &self.background
             }

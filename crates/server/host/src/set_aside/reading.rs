@@ -156,7 +156,9 @@ pub(super) fn read_contents_with(
         config.database,
     );
     let is_empty = |kind| disk.length(FileId { database, kind }) == Ok(0);
-    let is_blank = [FileKind::Log, FileKind::Pages].into_iter().all(is_empty)
+    let is_blank = [FileKind::Log, FileKind::Twin, FileKind::Pages]
+        .into_iter()
+        .all(is_empty)
         && disk.segments(database).is_ok_and(|it| it.is_empty());
     let contents = match Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk) {
         _ if is_blank => Contents::Nothing,
@@ -172,43 +174,12 @@ pub(super) fn read_contents_with(
     }
 }
 
-/// A copy's files, opened with another file as their log.
-pub(super) struct LogReading {
-    /// `None` if they do not open.
-    pub store: Option<Store>,
-    /// Whether any read failed, even one that succeeded when it was repeated.
-    had_errors: bool,
-    /// The same, for the log alone.
-    pub had_errors_in_log: bool,
-}
-
-impl LogReading {
-    pub fn of(folder: &Path, log_name: &str, config: Config) -> Self {
-        let disk = Entry {
-            log_name,
-            ..Entry::new(folder)
-        };
-        let opened = Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk);
-        Self {
-            store: opened.ok(),
-            had_errors: disk.has_failed.into_inner(),
-            had_errors_in_log: disk.has_log_failed.into_inner(),
-        }
-    }
-
-    /// Whether a read error may hide committed records.
-    pub fn is_partial(&self) -> bool {
-        (self.store.as_ref()).map_or(self.had_errors, |store| store.unread().is_some())
-    }
-}
-
 /// One entry's files.
 struct Entry<'a> {
     folder: &'a Path,
     log_name: &'a str,
     /// Whether any read of them has failed.
     has_failed: AtomicBool,
-    has_log_failed: AtomicBool,
 }
 
 impl<'a> Entry<'a> {
@@ -217,7 +188,6 @@ impl<'a> Entry<'a> {
             folder,
             log_name: FileKind::Log.name(),
             has_failed: AtomicBool::new(false),
-            has_log_failed: AtomicBool::new(false),
         }
     }
 
@@ -237,7 +207,6 @@ impl<'a> Entry<'a> {
                 return Ok(T::default());
             }
             self.has_failed.store(true, Ordering::Relaxed);
-            (self.has_log_failed).fetch_or(file.kind == FileKind::Log, Ordering::Relaxed);
             Err(DiskError::new(file, Operation::Read, error))
         })
     }

@@ -37,7 +37,7 @@ pub use unsynced::CutWrite;
 use crate::block::{SharedBlock, Span};
 use crate::{
     BLOCK_BYTES, Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, Operation,
-    ReadPath, SegmentName, TwinNeed, TwinRoom,
+    ReadPath, SegmentName,
 };
 use cache::Cache;
 use change::WriteId;
@@ -307,8 +307,8 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.inner.read_path()
     }
 
-    fn keep_twin(&self, database: DatabaseId, need: &TwinNeed) -> TwinRoom {
-        self.inner.keep_twin(database, need)
+    fn has_harmed_twin(&self, database: DatabaseId) -> bool {
+        self.inner.has_harmed_twin(database)
     }
 
     fn space(&self) -> Option<DiskSpace> {

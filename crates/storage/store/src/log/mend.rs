@@ -56,7 +56,8 @@ impl Log {
             }
         }
 
-        let (end, flushed) = (stretch.end(), self.writer.flushed);
+        // Records that are being written again may be on the disk already, and must stay there.
+        let (end, flushed) = (stretch.end(), self.writer.flushed.max(self.durable));
         let block_end = Position(end.0.next_multiple_of(BLOCK));
         if end >= self.memory_start() {
             let length = stretch.bytes.len();

@@ -10,6 +10,7 @@ mod reader;
 mod record;
 mod scan;
 mod segment;
+mod twin;
 mod writer;
 
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ pub(crate) use record::RecordBuilder;
 pub(crate) use scan::{Scan, scan};
 pub use segment::SegmentError;
 pub(crate) use segment::{Chunk, MAX_IMAGES, Segment};
+pub(crate) use twin::Twin;
 use writer::Writer;
 
 use crate::{Epoch, LogPoint, Position};
@@ -42,6 +44,8 @@ pub(crate) struct Log {
     pub epochs: Epochs,
     /// Records that recovery found beyond a hole, and that may yet join the log.
     islands: Vec<Run>,
+    /// Those of the islands' records that only the twin had, in order.
+    twin_islands: Vec<Record>,
     writer: Writer,
     released: Option<Released>,
 }
@@ -72,6 +76,7 @@ impl Log {
             durable: end.position,
             epochs,
             islands: Vec::new(),
+            twin_islands: Vec::new(),
             writer: Writer::new(end.position),
             released: Some(Released {
                 start,
@@ -83,6 +88,23 @@ impl Log {
         log.islands = islands;
         log.prune_islands();
         log
+    }
+
+    /// For a log that has just been opened. What only the twin had is written to the ring again.
+    pub fn take_from_twin(&mut self, supplied: &[Record], islands: Vec<Record>) {
+        if let Some(first) = supplied.first() {
+            self.writer.cut(first.position());
+        }
+        self.twin_islands = islands;
+        self.prune_islands();
+    }
+
+    /// The island's records from `position` on, for as long as only the twin had them.
+    pub fn twin_islands_from(&self, position: Position) -> impl Iterator<Item = &Record> {
+        let first = (self.twin_islands).partition_point(|it| it.position() < position);
+        let mut next = position;
+        (self.twin_islands[first..].iter())
+            .take_while(move |it| std::mem::replace(&mut next, it.end_position()) == it.position())
     }
 
     pub fn end(&self) -> LogPoint {
@@ -130,6 +152,9 @@ impl Log {
             }
             island.epoch >= end.last.epoch && island.start < island.end
         });
+        if self.islands.is_empty() {
+            self.twin_islands = Vec::new();
+        }
     }
 
     /// The records in memory, from the one that holds `position`.

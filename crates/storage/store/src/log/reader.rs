@@ -4,7 +4,7 @@
 use std::mem::offset_of;
 
 use bytes::{Buf, Bytes};
-use candor_disk::{BLOCK_BYTES, FileKind};
+use candor_disk::{BLOCK_BYTES, FileId, FileKind};
 use memchr::memmem;
 
 use super::record::{ALIGNMENT, HEADER_BYTES};
@@ -19,6 +19,9 @@ const MAX_READ_BYTES: u64 = 1 << 20;
 pub(super) struct Cursor<'a> {
     io: &'a Io,
     config: &'a Config,
+    /// The log's file or its twin, and the size of that file's ring.
+    file: FileId,
+    ring_bytes: u64,
     pub at: Position,
     window: Bytes,
     /// The latest read, and where it starts. Only what straddles two reads is copied.
@@ -36,12 +39,23 @@ impl<'a> Cursor<'a> {
         Self {
             io,
             config,
+            file: config.file(FileKind::Log),
+            ring_bytes: config.log_bytes,
             at,
             window: Bytes::new(),
             latest: (at, Bytes::new()),
             read_ahead_to,
             file_end: None,
             suspect_until: Position(0),
+        }
+    }
+
+    /// Reads the twin instead, whose ring has that size.
+    pub fn in_twin(self, ring_bytes: u64) -> Self {
+        Self {
+            file: self.config.file(FileKind::Twin),
+            ring_bytes,
+            ..self
         }
     }
 
@@ -59,14 +73,13 @@ impl<'a> Cursor<'a> {
                 };
                 continue;
             }
-            let (start, ring) = (next.block_start(), self.config.log_bytes);
+            let (start, ring) = (next.block_start(), self.ring_bytes);
             let wanted = self.read_ahead_to.max(self.at + bytes as u64) - start;
             let length = match start < self.suspect_until {
                 true => BLOCK_BYTES,
                 false => wanted.min(MAX_READ_BYTES).min(ring - start.0 % ring) as usize,
             };
-            let file = self.config.file(FileKind::Log);
-            let (more, present) = match self.io.read(file, start.0 % ring, length).await {
+            let (more, present) = match self.io.read(self.file, start.0 % ring, length).await {
                 Err(_) if length > BLOCK_BYTES => {
                     self.suspect_until = start + length as u64;
                     continue;
@@ -95,8 +108,8 @@ impl<'a> Cursor<'a> {
 
     pub fn finding(&self, damage: Damage) -> Finding {
         Finding {
-            file: self.config.file(FileKind::Log),
-            offset: self.at.0 % self.config.log_bytes,
+            file: self.file,
+            offset: self.at.0 % self.ring_bytes,
             damage,
         }
     }
@@ -104,7 +117,7 @@ impl<'a> Cursor<'a> {
     /// The record that lies here, if it is of this lap of the ring or a later one.
     pub async fn record(&mut self) -> Result<Record, Finding> {
         self.fill(HEADER_BYTES).await?;
-        let (identity, ring) = (self.config.identity, self.config.log_bytes);
+        let (identity, ring) = (self.config.identity, self.ring_bytes);
         let Some((lsn, length)) = Record::claim(&self.window, identity) else {
             let damage = envelope::open(&self.window, envelope::RECORD, identity).err();
             return Err(self.failure(HEADER_BYTES, damage.unwrap_or(Damage::Corrupt)));
@@ -136,7 +149,7 @@ impl<'a> Cursor<'a> {
 
     /// Moves past bytes that are no record, to the next place that may hold one.
     pub fn skip_debris(&mut self, debris: &Finding) {
-        let ring = self.config.log_bytes;
+        let ring = self.ring_bytes;
         if matches!(debris.damage, Damage::Unreadable(_)) {
             self.skip(BLOCK_BYTES as u64 - self.at.0 % BLOCK_BYTES as u64);
         } else if self.file_end.take_if(|end| *end <= self.at).is_some() {

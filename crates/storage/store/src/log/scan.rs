@@ -2,9 +2,10 @@
 //!
 //! The first break in the chain may be the end of the log, or a hole. So the scan goes on, and
 //! notes the islands of records beyond it: they prove what was committed, and may fill a hole in
-//! another copy's log.
+//! another copy's log. The twin's records join in at both stages: see `twin::merge`.
 
 use super::reader::Cursor;
+use super::twin::{self, FoundTwin};
 use super::writer::MAX_WRITE_BYTES;
 use super::{Record, Run};
 use crate::routine::Io;
@@ -33,6 +34,7 @@ pub(crate) struct Scan {
     pub unreadable: Option<Finding>,
     /// The record before the checkpoint should be there, and is not.
     pub before_checkpoint: Option<Finding>,
+    pub twin: FoundTwin,
 }
 
 impl Scan {
@@ -40,7 +42,7 @@ impl Scan {
     /// unless the disk has lied about that end.
     pub fn unread(&self) -> Option<&Finding> {
         let is_broken = self.stopped_by.is_read_error() || !self.islands.is_empty();
-        self.unreadable.as_ref().filter(|_| is_broken)
+        (self.unreadable.as_ref().filter(|_| is_broken)).or(self.twin.unreadable.as_ref())
     }
 
     /// The hole where the chain ends. That its records were committed does not show that they were
@@ -77,16 +79,16 @@ pub(crate) async fn scan(
 
     let lap_end = from.position + config.log_bytes;
     let mut cursor = Cursor::new(io, config, from.position, lap_end);
-    let (mut records, mut end, mut known_commit) = (Vec::new(), from, from.position);
+    let (mut records, mut end) = (Vec::new(), from);
     let block_before = cursor.block_before().await;
-    let stopped_by = loop {
+    let mut stopped_by = loop {
         if let Err(finding) = &block_before {
             break finding.clone();
         }
         match cursor.record().await {
             Ok(record) if record.follows(&end) => {
                 cursor.skip(record.bytes().len() as u64);
-                (end, known_commit) = (record.end(), known_commit.max(record.commit()));
+                end = record.end();
                 records.push(record);
             }
             Ok(_) => break cursor.finding(Damage::Leftover),
@@ -94,27 +96,22 @@ pub(crate) async fn scan(
         }
     };
 
-    let chain_commit = known_commit;
+    let (mut beyond, read_error) = find_records(cursor, lap_end).await;
+    let unreadable = (Some(stopped_by.clone()).filter(Finding::is_read_error)).or(read_error);
+    let twin = twin::merge(io, config, from, &mut records, &mut beyond).await;
+    let end = records.last().map_or(from, Record::end);
+    if !twin.supplied.is_empty() && !stopped_by.is_read_error() {
+        (stopped_by.offset, stopped_by.damage) = (end.position.0 % config.log_bytes, Damage::Blank);
+    }
+
+    let chain_commit = (records.iter().map(Record::commit)).fold(from.position, Position::max);
     let opening = records.iter().rfind(|record| record.starts_timeline());
     let timeline = opening.map_or(timeline, |record| record.lsn().epoch);
-    let mut unreadable = Some(stopped_by.clone()).filter(Finding::is_read_error);
-    let (mut islands, mut last_found) = (Vec::new(), cursor.at);
-    while cursor.at < lap_end.min(last_found + HORIZON_BYTES) {
-        match cursor.record().await {
-            Ok(record) => {
-                cursor.skip(record.bytes().len() as u64);
-                last_found = cursor.at;
-                // A forced activation has given up whatever an earlier timeline left here.
-                if record.lsn().epoch >= timeline {
-                    known_commit = known_commit.max(record.commit());
-                    add_to_islands(&mut islands, &record);
-                }
-            }
-            Err(debris) => {
-                cursor.skip_debris(&debris);
-                unreadable = unreadable.or(Some(debris).filter(Finding::is_read_error));
-            }
-        }
+    let (mut islands, mut known_commit) = (Vec::new(), chain_commit);
+    // A forced activation has given up whatever an earlier timeline left here.
+    for record in beyond.iter().filter(|it| it.lsn().epoch >= timeline) {
+        known_commit = known_commit.max(record.commit());
+        add_to_islands(&mut islands, record);
     }
     Scan {
         block_before: block_before.ok(),
@@ -127,7 +124,30 @@ pub(crate) async fn scan(
         timeline,
         known_commit,
         before_checkpoint,
+        twin,
     }
+}
+
+/// The records from the cursor up to `lap_end`, whether or not they follow each other, and the first read error.
+pub(super) async fn find_records(
+    mut cursor: Cursor<'_>,
+    lap_end: Position,
+) -> (Vec<Record>, Option<Finding>) {
+    let (mut records, mut unreadable, mut last_found) = (Vec::new(), None, cursor.at);
+    while cursor.at < lap_end.min(last_found + HORIZON_BYTES) {
+        match cursor.record().await {
+            Ok(record) => {
+                cursor.skip(record.bytes().len() as u64);
+                last_found = cursor.at;
+                records.push(record);
+            }
+            Err(debris) => {
+                cursor.skip_debris(&debris);
+                unreadable = unreadable.or(Some(debris).filter(Finding::is_read_error));
+            }
+        }
+    }
+    (records, unreadable)
 }
 
 fn add_to_islands(islands: &mut Vec<Run>, record: &Record) {

@@ -59,18 +59,20 @@ impl Writer {
 }
 
 impl Log {
-    pub fn write(&mut self, config: &Config, out: &mut Outbox) {
+    /// The next write, and the position where it ends. The writer is then busy until [`Self::written`].
+    pub fn next_write(&mut self, config: &Config, out: &mut Outbox) -> Option<(Request, Position)> {
         let (flushed, end) = (self.writer.flushed, self.end.position);
         let (start, ring) = (flushed.block_start(), config.log_bytes);
         if self.writer.busy || flushed >= end || start < self.memory_start() {
-            return;
+            return None;
         }
         let mut stop = end.min(start + MAX_WRITE_BYTES.min(ring - start.0 % ring));
         let (last, mut from) = (stop.block_start(), start);
         if Sabotage::ZeroUnreadableBlock.is_on() && start == self.writer.started_at.block_start() {
             match self.writer.content_of(start) {
                 None if !self.may_hold_records_after(stop) => {
-                    return self.read_block(start, config, out);
+                    self.read_block(start, config, out);
+                    return None;
                 }
                 Some(None) => from = self.writer.started_at.min(flushed),
                 _ => {}
@@ -79,8 +81,11 @@ impl Log {
         let mut kept = None;
         if last < stop && self.may_hold_records_after(stop) {
             match self.writer.content_of(last) {
-                None => return self.read_block(last, config, out),
-                Some(None) if last <= flushed => return,
+                None => {
+                    self.read_block(last, config, out);
+                    return None;
+                }
+                Some(None) if last <= flushed => return None,
                 Some(None) => stop = last,
                 Some(content) => kept = content,
             }
@@ -101,7 +106,12 @@ impl Log {
             data: vec![Arc::new(buffer)],
             sync: !Sabotage::AckBeforeSync.is_on(),
         };
-        out.submit(request, Then::LogWritten);
+        Some((request, stop))
+    }
+
+    /// Whether the ring lacks records that count as durable, since another file has them.
+    pub fn has_records_to_write_again(&self) -> bool {
+        self.writer.flushed < self.durable && self.writer.gone_before == Position::START
     }
 
     fn read_block(&mut self, block: Position, config: &Config, out: &mut Outbox) {

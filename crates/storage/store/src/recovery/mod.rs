@@ -135,7 +135,8 @@ pub(crate) async fn recover(
         known_commit = known_commit.max(Position::START + 1);
     }
     let in_root_or_map = findings.iter().find(|finding| finding.is_read_error());
-    let read_error = in_root_or_map.or(scan.unreadable.as_ref()).cloned();
+    let in_log = scan.unreadable.as_ref().or(scan.twin.unreadable.as_ref());
+    let read_error = in_root_or_map.or(in_log).cloned();
     let unread = in_root_or_map.or(scan.unread()).cloned();
     let unread = unread.filter(|_| !Sabotage::ReadErrorMeansGone.is_on());
     findings.extend(scan.before_checkpoint.clone());

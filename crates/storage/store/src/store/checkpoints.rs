@@ -15,6 +15,9 @@ use crate::{Config, Epoch, LogPoint, MapImage, PageId};
 /// 2^32 divided by the golden ratio. Its multiples lie evenly round a circle, however many there are.
 const PHASE_STEP: u32 = 0x9E37_79B9;
 
+/// A new leader's twin lacks the earlier log. The checkpoint that ends this waits, so that it adds no load to the failover.
+const TWIN_GAP_DELAY: Duration = Duration::from_secs(3);
+
 /// When to checkpoint a change that is made `now`. Each database has its own moment in the interval,
 /// or a node's copies, which all start together, would flood its disk together for ever.
 fn next_turn(config: &Config, now: Duration) -> Duration {
@@ -55,7 +58,6 @@ pub(super) struct Checkpoints {
     only_makes_room: bool,
     /// Set by the first tick that sees changes beyond the checkpoint.
     due_at: Option<Duration>,
-    short_twin_bytes: Option<u64>,
 }
 
 impl Checkpoints {
@@ -73,7 +75,6 @@ impl Checkpoints {
             saving_seed: false,
             only_makes_room: false,
             due_at: None,
-            short_twin_bytes: None,
         }
     }
 
@@ -152,8 +153,11 @@ impl Store {
 
     pub(super) fn checkpoint_if_old(&mut self, now: Duration) {
         if self.applied().position > self.checkpoint().position {
-            let config = &self.config;
+            let (config, has_gap) = (&self.config, self.has_gap_in_twin());
             let due_at = (self.checkpoints.due_at).get_or_insert_with(|| next_turn(config, now));
+            if has_gap {
+                *due_at = (*due_at).min(now + TWIN_GAP_DELAY);
+            }
             self.checkpoints.requested |=
                 now >= *due_at && matches!(self.checkpoints.stage, Stage::Idle);
         }
@@ -163,16 +167,11 @@ impl Store {
         self.applied().position - self.checkpoint().position
     }
 
-    /// While this is set, checkpoints come often enough for the twin's reserve to hold the log since the last.
-    pub fn set_short_twin(&mut self, reserve_bytes: Option<u64>) {
-        self.checkpoints.short_twin_bytes = reserve_bytes;
-    }
-
-    /// A copy that can make no checkpoint has the whole window.
+    /// A small twin narrows the window. A copy that can make no checkpoint has the whole of it.
     pub(super) fn window_bytes(&self) -> u64 {
         let is_stuck =
             || self.is_recovering() || self.holds_checkpoints() || self.refused_write().is_some();
-        match self.checkpoints.short_twin_bytes.filter(|_| !is_stuck()) {
+        match self.twin_capacity().filter(|_| !is_stuck()) {
             Some(bytes) => self.config.window_bytes().min(bytes * 3 / 4),
             None => self.config.window_bytes(),
         }
@@ -205,8 +204,8 @@ impl Store {
         }
         let unsaved = self.unsaved_bytes();
         let is_awaited = self.checkpoints.needs_snapshot && self.read_back_end().is_some();
-        let is_due =
-            unsaved >= self.window_bytes() / 2 || (unsaved > 0 && self.is_draining()) || is_awaited;
+        let is_urgent = self.is_draining() || self.twin_awaits_checkpoint();
+        let is_due = unsaved >= self.window_bytes() / 2 || (unsaved > 0 && is_urgent) || is_awaited;
         let checkpoints = &mut self.checkpoints;
         if matches!(checkpoints.stage, Stage::Idle) && (checkpoints.requested || is_due) {
             checkpoints.requested = false;
@@ -264,6 +263,7 @@ impl Store {
                 false => image.into_delta(last.checkpoint.position, changed),
             },
             snapshot,
+            syncs_log: self.twin.unsynced_log_end > last.checkpoint.position,
         };
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {

@@ -22,7 +22,10 @@ mod replicate;
 mod segment_refill;
 mod segment_scrub;
 mod segments;
+mod state;
 mod transact;
+mod twin;
+mod twin_upkeep;
 mod unread;
 
 use std::collections::BTreeMap;
@@ -39,11 +42,14 @@ use read_back::ReadBack;
 pub(crate) use segments::Segments;
 pub use segments::{Deleting, SegmentBytes, SegmentOutcome};
 use transact::Leader;
+use twin::TwinState;
+pub use twin::{TwinPlan, TwinUse};
+pub use twin_upkeep::MIN_TWIN_BYTES;
 use unread::Unread;
 pub use unread::{OpeningRetries, ReadErrorTimer};
 
 use crate::cache::Tenant;
-use crate::log::{Log, Stretch};
+use crate::log::{Log, Stretch, Twin};
 use crate::map::MapExtent;
 use crate::outbox::{Event, Outbox, Then};
 use crate::pager::{Pager, Purpose};
@@ -52,7 +58,7 @@ use crate::root::Root;
 use crate::routine::Step;
 use crate::sabotage::Sabotage;
 use crate::waiting::Waiting;
-use crate::{Config, Finding, IoId, LogPoint, Lsn, MapImage, PageCache, PageFault, PageId};
+use crate::{Config, Finding, IoId, MapImage, PageCache, PageFault, PageId};
 use crate::{Damage, Position, ReadId, Record, StoreError};
 
 /// One copy of one database.
@@ -64,6 +70,7 @@ pub struct Store {
     cache: Arc<PageCache>,
     out: Outbox,
     log: Log,
+    twin: TwinState,
     pager: Pager,
     waiting: Waiting,
     checkpoints: Checkpoints,
@@ -115,6 +122,7 @@ pub(crate) enum Finished {
     MapReadBack(MapChecked),
     LogMended(Result<Option<Stretch>, DiskError>),
     Segment(segments::SegmentIo),
+    Twin(twin_upkeep::Upkeep),
 }
 
 impl Store {
@@ -135,6 +143,10 @@ impl Store {
             unmended: None,
             recovery_read_error: recovered.read_error,
             unread: recovered.unread.map(Unread::new),
+            twin: TwinState::new(
+                Twin::new(&scan.twin, image.point.position),
+                &scan.twin.supplied,
+            ),
             log: Log::new(
                 image.point,
                 scan.block_before,
@@ -164,6 +176,7 @@ impl Store {
             flush_now: false,
             failure: None,
         };
+        (store.log).take_from_twin(&scan.twin.supplied, scan.twin.islands);
         let log_start = store.log_start();
         store
             .pager
@@ -199,8 +212,11 @@ impl Store {
             return;
         }
         self.start_mend();
-        if self.log.durable() < self.write_through && !self.awaits_checkpoint_past_hole() {
-            self.log.write(&self.config, &mut self.out);
+        self.resize_twin();
+        let is_due =
+            self.log.durable() < self.write_through || self.log.has_records_to_write_again();
+        if is_due && !self.awaits_checkpoint_past_hole() {
+            self.write_log();
         }
         let kept = self.config.max_record_bytes();
         let over_budget = Position(self.log.end().position.0.saturating_sub(2 * kept));
@@ -234,7 +250,7 @@ impl Store {
         };
         if let Err(error) = &result
             && error.operation == Operation::Sync
-            && !error.file.kind.is_segment()
+            && !error.file.kind.is_expendable()
         {
             self.fail(error.clone().into());
         }
@@ -282,10 +298,8 @@ impl Store {
                 };
                 self.log.block_read(block, bytes);
             }
-            Then::LogWritten => {
-                self.log.written();
-                self.apply();
-            }
+            Then::LogWritten => self.log_write_ended(),
+            Then::TwinWritten => self.twin_write_ended(result.is_ok()),
             Then::Resume(routine) => self.proceed(routine.resume(result)),
         }
     }
@@ -311,6 +325,7 @@ impl Store {
                 self.log.written();
                 self.out.push(Event::LogMended);
             }
+            Step::Done(Finished::Twin(done)) => self.twin_upkeep_done(done),
             Step::Done(Finished::MapReadBack(done)) => self.map_read_back_done(done),
             Step::Done(Finished::Segment(done)) => self.segment_io_done(done),
             Step::Done(Finished::Rebuilt(id, pages, holes)) => {
@@ -392,59 +407,5 @@ impl Store {
             }
         }
         events
-    }
-
-    pub fn config(&self) -> &Config {
-        &self.config
-    }
-
-    pub fn end(&self) -> LogPoint {
-        self.log.end()
-    }
-
-    pub fn durable(&self) -> Position {
-        self.log.durable()
-    }
-
-    pub fn committed(&self) -> Position {
-        self.committed
-    }
-
-    /// Reads see everything up to here. Its digest is the flush map's.
-    pub fn applied(&self) -> LogPoint {
-        self.pager.applied
-    }
-
-    /// The log that was found at start has not all been committed or cut yet. Jobs must wait.
-    pub fn is_recovering(&self) -> bool {
-        self.applied().position < self.recovered_end
-    }
-
-    pub fn failure(&self) -> Option<&StoreError> {
-        self.failure.as_ref()
-    }
-
-    /// A write that the disk refuses. It is tried again at each tick, and nothing is lost
-    /// meanwhile: reads go on, and writers wait once memory is full.
-    pub fn refused_write(&self) -> Option<&DiskError> {
-        self.out.refusal()
-    }
-
-    /// No request is waiting for its result.
-    pub fn is_idle(&self) -> bool {
-        self.out.is_idle()
-    }
-
-    /// One more than the highest page that was ever written.
-    pub fn page_count(&self) -> u32 {
-        self.pager.map.page_count()
-    }
-
-    pub fn version(&self, page: PageId) -> Lsn {
-        self.pager.map.version(page)
-    }
-
-    pub fn map_memory_bytes(&self) -> usize {
-        self.pager.map.memory_bytes()
     }
 }

@@ -118,6 +118,7 @@ impl Store {
             return Err(LogError::BadCut(position));
         }
         self.log.cut(end);
+        self.twin.file.cut(position);
         self.recovered_end = self.recovered_end.min(position);
         Ok(())
     }
@@ -177,7 +178,9 @@ impl Store {
     pub fn read_log(&mut self, id: ReadId, from: Position, max_bytes: u64) {
         let until = from + max_bytes.max(1);
         let recent = self.recent_records(from).into_iter().flatten();
+        let is_beyond_end = from >= self.end().position;
         let recent: Vec<_> = recent
+            .chain(self.log.twin_islands_from(from).filter(|_| is_beyond_end))
             .take_while(|r| r.position() < until)
             .cloned()
             .collect();
@@ -270,7 +273,7 @@ impl Store {
 
     pub(super) fn adopt_seed(&mut self) -> bool {
         // The seed's sender may lack pages itself, so this backlog may be all that is left of them.
-        self.log.write(&self.config, &mut self.out);
+        self.write_log();
         let may_write = !self.is_recovering() && !self.checkpoints.is_saving_seed();
         if may_write && !self.pager.flush_all(&mut self.out) {
             return false;
@@ -296,6 +299,7 @@ impl Store {
         self.pager = Pager::new(self.config, Tenant::new(self.cache.clone()), image);
         (self.committed, self.recovered_end) = (point.position, point.position);
         self.known_commit = self.known_commit.max(point.position);
+        self.twin.file.cut(Position(0));
         self.checkpoints.start_over();
         self.read_back = Default::default();
         self.restart_check();

@@ -15,7 +15,7 @@ const MAX_UNCOMMITTED_PAGES: usize = 1024;
 pub(super) struct Leader {
     epoch: Epoch,
     /// The end of the opening record. Transactions need everything before it to be applied.
-    opened: Position,
+    pub opened: Position,
     /// The newest image of each page that has uncommitted changes.
     newest: Images,
     /// Every uncommitted image, in the log's order.

@@ -92,14 +92,6 @@ impl Store {
         self.unread.as_ref().map(|unread| &unread.finding)
     }
 
-    /// For a store that has just been opened, while another file that may have more of its log
-    /// could not be compared with it. The same rules then hold.
-    pub fn note_unread(&mut self, finding: Finding) {
-        self.recovery_read_error.get_or_insert(finding.clone());
-        self.unread.get_or_insert(Unread::new(finding));
-        self.log.has_unread_end = true;
-    }
-
     /// Call it when some copy is known to hold all that was committed.
     pub fn resume_checkpoints(&mut self) {
         if let Some(unread) = &mut self.unread {

@@ -91,6 +91,7 @@ fn starts(node: &Node, kind: FileKind) -> Vec<usize> {
         }
         FileKind::MapA | FileKind::MapB => vec![0, BLOCK],
         FileKind::Root => vec![0, ODD_ROOT],
+        FileKind::Twin => unreachable!("this store has none"),
     };
     starts.into_iter().map(|start| start as usize).collect()
 }

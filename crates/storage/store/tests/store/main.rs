@@ -23,3 +23,4 @@ mod refusals;
 mod set_aside;
 mod tampering;
 mod trees;
+mod twin;

@@ -5,7 +5,7 @@
 //! 3. A root is saved that no longer names the old log.
 //! 4. The old log is overwritten, a piece at a time, while the log's writer stands aside.
 //!    So is what lies beyond the log's end, where a tail that was cut or torn may be left.
-//! 5. A disk may drop those writes, to the log or to its twin. So they are made again one period
+//! 5. A disk may drop those writes. So they are made again one period
 //!    later, and then after the scrubber's passes.
 //!
 //! The copy is then like one that was seeded at that position.
@@ -67,7 +67,8 @@ impl Zeroing {
         self.old_log.noted == Some(position)
     }
 
-    fn age(&mut self, now: Duration, period: Duration, checkpoint: Position) {
+    /// Returns whether a period has ended.
+    fn age(&mut self, now: Duration, period: Duration, checkpoint: Position) -> bool {
         let (it, last) = (
             &mut self.old_log,
             self.aged_until.replace(now).unwrap_or(now),
@@ -77,13 +78,14 @@ impl Zeroing {
             (it.noted_for_ms).saturating_add(passed_ms.try_into().unwrap_or(u32::MAX));
         let noted = *it.noted.get_or_insert(checkpoint);
         if u128::from(it.noted_for_ms) < period.as_millis() {
-            return;
+            return false;
         }
         it.periods = it.periods.saturating_add(1);
         it.repeat_before = it.zeroed_before;
         self.zeroed_beyond_bytes = 0;
         self.has_just_grown = noted > it.old_before;
         (it.old_before, it.noted, it.noted_for_ms) = (noted, Some(checkpoint), 0);
+        true
     }
 }
 
@@ -102,7 +104,9 @@ impl Store {
             return;
         }
         let (period, checkpoint) = (self.config.old_log_after, self.checkpoint().position);
-        self.read_back.zeroing.age(now, period, checkpoint);
+        if self.read_back.zeroing.age(now, period, checkpoint) {
+            self.twin.zeroing.begin_pass();
+        }
         self.save_age();
 
         let in_ring_from = Position(self.rebuild_start().0.next_multiple_of(BLOCK_BYTES as u64));

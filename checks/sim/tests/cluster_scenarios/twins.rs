@@ -1,0 +1,82 @@
+//! Another program destroys every copy's log, and the nodes lose power before anyone has looked.
+
+use candor_disk::{Disk, FileKind};
+use candor_replica::NodeId;
+use candor_sim::cluster::{Cluster, NODES};
+use candor_store::sabotage::Sabotage;
+
+use crate::SECOND;
+use crate::damage::*;
+
+/// The script is given the active, and a passive.
+fn run(seed: u64, script: impl Fn(&mut Cluster, [NodeId; 2])) {
+    let mut cluster = Cluster::calm_with_twins(seed);
+    let active = cluster.active().unwrap();
+    let passive = NODES.into_iter().find(|&it| it != active).unwrap();
+    script(&mut cluster, [active, passive]);
+    cluster.finish();
+}
+
+fn scenario(script: impl Fn(&mut Cluster, [NodeId; 2])) {
+    (0..4).for_each(|seed| run(seed, &script));
+}
+
+fn destroy_logs_and_read_the_mail(cluster: &mut Cluster, through: NodeId) {
+    for node in NODES {
+        cluster.cut_power(node);
+        cluster.destroy_log(node);
+        cluster.free_disk(node);
+    }
+    for node in NODES {
+        cluster.start(node);
+    }
+    cluster.await_health();
+    cluster.read_inbox(through, COLD).unwrap();
+    // The log before the checkpoint stays lost, which a verification reports until the ring comes round.
+    lap_the_ring(cluster);
+}
+
+#[test]
+fn the_mail_outlasts_that() {
+    scenario(|cluster, [active, ..]| {
+        cluster.deliver_to(active, COLD, 60_000).unwrap();
+        destroy_logs_and_read_the_mail(cluster, active);
+    });
+}
+
+#[test]
+fn so_it_does_just_after_a_switchover() {
+    scenario(|cluster, [active, next]| {
+        cluster.deliver_to(active, COLD, 60_000).unwrap();
+        cluster.switch_over(next);
+        assert!(cluster.run_until(5 * SECOND, |it| it.active() == Some(next)));
+        cluster.deliver_to(next, COLD, 60_000).unwrap();
+        destroy_logs_and_read_the_mail(cluster, active);
+    });
+}
+
+#[test]
+fn and_on_disks_that_have_lost_their_twins_and_have_no_room_for_new_ones() {
+    let script = |cluster: &mut Cluster, [active, _]: [NodeId; 2]| {
+        stop_clients(cluster);
+        cluster.deliver_to(active, COLD, 60_000).unwrap();
+        cluster.save(&NODES);
+        for node in NODES {
+            cluster.kill(node);
+            let twin = cluster.file(FileKind::Twin);
+            cluster.disk(node).remove(twin).unwrap();
+            cluster.leave_free(node, 0);
+        }
+        for node in NODES {
+            cluster.start(node);
+        }
+        cluster.await_health();
+        assert!(cluster.empty_inbox(active, COLD));
+        destroy_logs_and_read_the_mail(cluster, active);
+    };
+    scenario(script);
+    Sabotage::set(Some(Sabotage::ReplyWithoutTwin));
+    let sabotaged = std::panic::catch_unwind(|| run(0, script));
+    Sabotage::set(None);
+    assert!(sabotaged.is_err());
+}
