@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.clock import HOUR, Clock
+from harness.clock import HOUR, SECOND, Clock
 from harness.cluster import Node, address
 from harness.system import in_parallel, wait_until
 
@@ -23,9 +23,21 @@ class IdleDatabase(ClusterCase):
     def test_so_it_does_if_the_nodes_restart_twice_an_hour(self) -> None:
         self.delete_and_wait(HOUR // 2, self.restart_all)
 
-    def delete_and_wait(self, step_seconds: int, before_each_step: Callable[[], None]) -> None:
+    def test_and_if_they_run_for_only_seconds_an_hour(self) -> None:
+        def stay_down_for_an_hour() -> None:
+            for node in self.cluster.nodes:
+                node.kill()
+            self.clock.jump_wall(self.clock.offsets.wall / SECOND + HOUR + 60)
+            in_parallel(Node.start, self.cluster.nodes)
+            self.cluster.wait_healthy()
+
+        self.delete_and_wait(0, stay_down_for_an_hour, has_checkpoint=True)
+
+    def delete_and_wait(
+        self, step_seconds: int, before_each_step: Callable[[], None], has_checkpoint: bool = False
+    ) -> None:
         self.start(databases=1, users=2).wait_healthy()
-        clock = Clock(self.folder)
+        clock = self.clock = Clock(self.folder)
         for node in self.cluster.nodes:
             node.entry["command"][:0] = clock.prefix
         self.restart_all()
@@ -40,6 +52,10 @@ class IdleDatabase(ClusterCase):
             return {file.name for file in files if any(line in file.read_bytes() for line in lines)}
 
         self.assertLessEqual({"log", "twin"}, holders())
+        if has_checkpoint:
+            # The age is saved with a checkpoint, from the first patrol on.
+            time.sleep(1)
+            self.cluster.checkpoint()
         self.cluster.command("user delete", address(0)).check_returncode()
 
         def is_gone_a_step_later() -> bool:

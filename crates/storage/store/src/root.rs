@@ -57,6 +57,10 @@ pub(crate) struct OldLog {
     pub zeroed_twice_before: Position,
     /// Since all old log was last zeroed anew.
     pub periods: u8,
+    /// When it noted that position, so that time without a running node counts too. Unless it is
+    /// zero, it follows the other fields.
+    #[serde(skip)]
+    pub noted_unix_seconds: u64,
 }
 
 impl Root {
@@ -119,6 +123,10 @@ impl Root {
     pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
         let file = config.file(FileKind::Root);
         let (bytes, _) = match self.refill_goal {
+            goal if self.old_log.noted_unix_seconds > 0 => {
+                let fields = (self, goal, self.old_log, self.old_log.noted_unix_seconds);
+                envelope::encode(&fields, envelope::ROOT, config.identity)
+            }
             goal if self.old_log != OldLog::default() => {
                 envelope::encode(&(self, goal, self.old_log), envelope::ROOT, config.identity)
             }
@@ -142,7 +150,9 @@ impl Root {
     }
 
     fn decode(whole: &[u8]) -> Result<Self, Damage> {
-        if let Ok((root, refill_goal, old_log)) = envelope::decode(whole) {
+        if let Ok((root, refill_goal, mut old_log)) = envelope::decode::<(_, _, OldLog)>(whole) {
+            let with_time = envelope::decode::<(Self, Epoch, OldLog, u64)>(whole);
+            old_log.noted_unix_seconds = with_time.map_or(0, |it| it.3);
             return Ok(Self {
                 refill_goal,
                 old_log,

@@ -204,6 +204,7 @@ impl Database {
         }
         self.served.advance(now.monotonic);
         if matches!(input, Input::Patrol) {
+            self.replica.set_wall_clock(now.unix_seconds);
             self.patrol_upkeep();
         }
         self.replica.handle(now.monotonic, input);

@@ -19,6 +19,11 @@ impl Replica {
         self.cx.store.set_time(time);
     }
 
+    /// See [`candor_store::Store::set_wall_clock`].
+    pub fn set_wall_clock(&mut self, unix_seconds: u64) {
+        self.cx.store.set_wall_clock(unix_seconds);
+    }
+
     /// See [`candor_store::Store::read_images`].
     pub fn read_images(
         &mut self,

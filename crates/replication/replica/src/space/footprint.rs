@@ -41,7 +41,7 @@ pub(crate) struct Footprint {
     /// The part of the ring that has been written.
     pub log_bytes: u64,
     pub ring_bytes: u64,
-    /// It has run for an hour, so it is no trial, and takes its whole ring however much is free.
+    /// It is an hour old, so it is no trial, and takes its whole ring however much is free.
     pub is_established: bool,
 }
 

@@ -218,6 +218,7 @@ impl Store {
         if is_due && !self.awaits_checkpoint_past_hole() {
             self.write_log();
         }
+        self.zero_next_piece_of_twin();
         let kept = self.config.max_record_bytes();
         let over_budget = Position(self.log.end().position.0.saturating_sub(2 * kept));
         self.log

@@ -37,6 +37,8 @@ pub(super) struct TwinZeroing {
     offset: Option<u64>,
     /// Since the latest pass began, nothing has been found, spared or written.
     is_clean: bool,
+    /// The last piece took no write, so the next need not wait for a patrol.
+    goes_on: bool,
 }
 
 impl TwinZeroing {
@@ -132,7 +134,10 @@ impl Store {
                 twin.file.is_broken &= !is_new;
             }
             Upkeep::Unchanged => twin.may_resize = false,
-            Upkeep::Zeroed(had_bytes) => twin.zeroing.is_clean &= !had_bytes,
+            Upkeep::Zeroed(had_bytes) => {
+                twin.zeroing.is_clean &= !had_bytes;
+                twin.zeroing.goes_on = !had_bytes;
+            }
             Upkeep::Failed => {
                 twin.file.give_up();
                 twin.may_resize = false;
@@ -146,12 +151,17 @@ impl Store {
         if !twin.may_resize && now >= *twin.pause_end.get_or_insert(now + PAUSE) {
             (twin.may_resize, twin.pause_end) = (true, None);
         }
-        if !twin.is_busy() && !twin.file.is_broken && self.twin_use() != TwinUse::Held {
-            self.zero_next_piece_of_twin();
-        }
+        twin.zeroing.goes_on = true;
     }
 
-    fn zero_next_piece_of_twin(&mut self) {
+    pub(super) fn zero_next_piece_of_twin(&mut self) {
+        let is_free = !self.twin.is_busy() && !self.twin.file.is_broken;
+        if !is_free
+            || self.twin_use() == TwinUse::Held
+            || !std::mem::take(&mut self.twin.zeroing.goes_on)
+        {
+            return;
+        }
         let (ring, needed) = (self.twin.file.bytes, self.needed_in_twin());
         let zeroing = &mut self.twin.zeroing;
         let Some(offset) = zeroing.offset.take().filter(|&it| it < ring) else {

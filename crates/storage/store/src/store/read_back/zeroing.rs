@@ -1,6 +1,7 @@
 //! Zeroes old log that the ring is slow to come round to, since it holds deleted mail: journal/zeroing-old-log.md.
 //!
 //! 1. The checkpoint's position is noted. After [`Config::old_log_after`], the log before it is *old*.
+//!    The time during which the node was down counts, so a start may find that this is overdue.
 //! 2. Its pages and the map are read back, by the same rules as before the ring reuses log (I9).
 //! 3. A root is saved that no longer names the old log.
 //! 4. The old log is overwritten, a piece at a time, while the log's writer stands aside.
@@ -26,6 +27,8 @@ const PIECE_BYTES: u64 = 256 << 10;
 const PERIODS_A_REPEAT: u8 = 24;
 /// An idle copy makes no checkpoints of its own.
 const SAVES_A_PERIOD: u32 = 12;
+/// A run may be too short for any of those saves. So until the first is due, progress is saved in these steps.
+const EARLY_SAVE_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Zeroing {
@@ -35,6 +38,10 @@ pub(super) struct Zeroing {
     zeroed_beyond_bytes: u64,
     /// The time up to which `old_log` has aged.
     aged_until: Option<Duration>,
+    /// For how long it has aged since the start.
+    ran_for: Duration,
+    /// Zero if nobody has told it.
+    unix_seconds: u64,
 }
 
 impl Zeroing {
@@ -69,13 +76,21 @@ impl Zeroing {
 
     /// Returns whether a period has ended.
     fn age(&mut self, now: Duration, period: Duration, checkpoint: Position) -> bool {
-        let (it, last) = (
-            &mut self.old_log,
-            self.aged_until.replace(now).unwrap_or(now),
-        );
-        let passed_ms = now.as_millis().saturating_sub(last.as_millis());
-        it.noted_for_ms =
-            (it.noted_for_ms).saturating_add(passed_ms.try_into().unwrap_or(u32::MAX));
+        let it = &mut self.old_log;
+        let age = Duration::from_millis(it.noted_for_ms.into());
+        let age = match self.aged_until.replace(now) {
+            Some(last) => {
+                self.ran_for += now.saturating_sub(last);
+                age + Duration::from_millis(now.as_millis().saturating_sub(last.as_millis()) as u64)
+            }
+            // A wrong clock can only bring the zeroing forward, and the log is still kept while it is needed.
+            None if it.noted_unix_seconds > 0 => age.max(Duration::from_secs(
+                self.unix_seconds.saturating_sub(it.noted_unix_seconds),
+            )),
+            None => age,
+        };
+        it.noted_for_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
+        it.noted_unix_seconds = self.unix_seconds.saturating_sub(age.as_secs());
         let noted = *it.noted.get_or_insert(checkpoint);
         if u128::from(it.noted_for_ms) < period.as_millis() {
             return false;
@@ -85,11 +100,17 @@ impl Zeroing {
         self.zeroed_beyond_bytes = 0;
         self.has_just_grown = noted > it.old_before;
         (it.old_before, it.noted, it.noted_for_ms) = (noted, Some(checkpoint), 0);
+        it.noted_unix_seconds = self.unix_seconds;
         true
     }
 }
 
 impl Store {
+    /// Call it before [`Self::zero_old_log`]. Without it, only the time that the copy runs makes log old.
+    pub fn set_wall_clock(&mut self, unix_seconds: u64) {
+        self.read_back.zeroing.unix_seconds = unix_seconds;
+    }
+
     /// Takes the next step. Call it a few times a second. No other copy, and no archive, may need
     /// the log before `unneeded_before`.
     pub fn zero_old_log(&mut self, now: Duration, unneeded_before: Position) {
@@ -104,7 +125,11 @@ impl Store {
             return;
         }
         let (period, checkpoint) = (self.config.old_log_after, self.checkpoint().position);
-        if self.read_back.zeroing.age(now, period, checkpoint) {
+        let zeroing = &mut self.read_back.zeroing;
+        // An earlier run may have ended in the middle of a pass.
+        let was_unfinished = zeroing.aged_until.is_none()
+            && zeroing.old_log.zeroed_twice_before < zeroing.old_log.old_before;
+        if zeroing.age(now, period, checkpoint) || was_unfinished {
             self.twin.zeroing.begin_pass();
         }
         self.save_age();
@@ -147,7 +172,7 @@ impl Store {
         }
     }
 
-    /// Whether the copy has run for a whole period, over all its starts.
+    /// Whether the copy is a whole period old.
     pub fn has_old_log(&self) -> bool {
         self.read_back.old_log().old_before > Position(0)
     }
@@ -202,10 +227,15 @@ impl Store {
         let (saved, it) = (self.checkpoints.root.old_log, self.read_back.old_log());
         let unsaved = Duration::from_millis(it.noted_for_ms.abs_diff(saved.noted_for_ms).into());
         let has_work = saved.zeroed_twice_before < self.checkpoint().position;
-        let is_due = has_work
-            && ((it.noted, it.old_before) != (saved.noted.or(it.noted), saved.old_before)
-                || unsaved >= self.config.old_log_after / SAVES_A_PERIOD);
-        if is_due && self.unsaved_bytes() == 0 && !self.is_behind_root() {
+        let interval = self.config.old_log_after / SAVES_A_PERIOD;
+        let has_aged = (it.noted, it.old_before) != (saved.noted.or(it.noted), saved.old_before);
+        let is_due = has_work && (has_aged || unsaved >= interval) && self.unsaved_bytes() == 0;
+        let zeroed_bytes = (it.zeroed_before - saved.zeroed_before)
+            + (it.zeroed_twice_before - saved.zeroed_twice_before);
+        let is_due_early = self.read_back.zeroing.ran_for < interval
+            && (zeroed_bytes >= EARLY_SAVE_BYTES
+                || (self.unsaved_bytes() > 0 && it.periods != saved.periods));
+        if (is_due || is_due_early) && !self.is_behind_root() {
             self.checkpoints.request_if_idle();
         }
     }
