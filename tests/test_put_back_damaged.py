@@ -63,6 +63,19 @@ class DamagedEntries(SetAsideCase):
         done = self.cluster.command("database put-back", 0)
         self.assertEqual((done.returncode, f"lacks page {DIRECTORY_PAGE}" in done.stdout), (1, True), done.stdout)
 
+    def test_mail_that_only_the_entrys_twin_has_comes_back(self) -> None:
+        entry = self.lose_mail()
+        line = self.lost[0].split(b"\r\n")[100]
+        self.assertIn(line, (entry / "twin").read_bytes())
+        with open(entry / "log", "r+b") as file:
+            file.truncate(file.read().index(line))
+        with open(entry / "pages", "r+b") as file:
+            if (offset := file.read().find(line)) >= 0:
+                file.seek(offset)
+                file.write(bytes(len(line)))
+        self.succeed("database put-back", 0)
+        self.assert_all_is_back_once()
+
     def test_runs_through_several_nodes_at_once_double_nothing(self) -> None:
         self.lose_mail(count=40)
         path = "/v1/databases/0/set-aside"

@@ -25,6 +25,9 @@ class TwinErrors(ClusterCase):
         self.cluster.wait_healthy()
         self.nodes = self.cluster.nodes
 
+    def active(self) -> Node:
+        return self.cluster.node(self.cluster.databases()[0]["active"])
+
     def has_mail(self, node: Node, name: str) -> bool:
         try:
             content = (self.disks[node].backing / "db0" / name).read_bytes()
@@ -89,6 +92,26 @@ class TwinErrors(ClusterCase):
         self.restart_after(lambda node: self.disks[node].heal())
         self.assert_mail_is_kept()
 
+    def test_a_log_and_a_twin_that_have_lost_different_writes_make_up_for_each_other(self) -> None:
+        messages = [mail.message(number, 60_000) for number in range(3)]
+        for message in messages:
+            self.cluster.living().lmtp().deliver(USER, message)
+
+        def harm(node: Node) -> None:
+            for name, message in zip(("log", "twin", "log"), messages, strict=True):
+                line = message.split(b"\r\n")[100]
+                with open(node.data / "db0" / name, "r+b") as file:
+                    # A passive may lack the last message, or have none in its twin.
+                    if (offset := file.read().find(line)) >= 0:
+                        file.seek(offset)
+                        file.write(bytes(len(line)))
+
+        self.restart_after(harm)
+        self.cluster.wait_healthy()
+        bodies = self.cluster.living().imap(USER).bodies().values()
+        self.assertEqual(list(map(mail.without_trace, bodies)), messages)
+        self.assertTrue(any("twin has supplied 2 records" in it.logged() for it in self.nodes))
+
     def test_twins_that_stay_unreadable_are_kept_and_waited_for(self) -> None:
         self.overwrite_logs("twin")
         wait_until(lambda: all(it.copies()[0]["state"] != "down" for it in self.nodes), "the copies", 120, pause=0.2)
@@ -104,10 +127,8 @@ class TwinErrors(ClusterCase):
         node = self.nodes[0]
         node.kill()
         self.disks[node].lie("read_error", "db0/twin")
-        # The node does this itself, but this file system sets no times.
-        os.utime(self.disks[node].backing / "db0/twin", (0, 0))
         node.start()
-        wait_until(lambda: "the log does without" in node.logged(), "the twin to go", 120, pause=0.2)
+        wait_until(lambda: "twin is made anew" in node.logged(), "the twin to go", 120, pause=0.2)
         self.assert_mail_is_kept()
         self.assert_copies_identical()
 
@@ -129,12 +150,25 @@ class TwinErrors(ClusterCase):
         self.assert_mail_is_kept()
 
     def test_twins_that_failed_or_were_deleted_return_to_an_idle_database(self) -> None:
-        failing, *others = self.nodes
+        """The mail that they had is then in the pages."""
+        failing = self.active()
         self.disks[failing].lie("write_error", "db0/twin", limit=1)
         self.deliver()
         self.disks[failing].await_count("write_error")
-        for node in others:
+        for node in self.cluster.others(failing):
             (node.data / "db0/twin").unlink()
-        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "new twins", 60, pause=0.2)
+        self.await_new_twins_and_cut_logs()
+
+    def test_so_does_the_actives(self) -> None:
+        self.deliver()
+        for node in self.nodes:
+            (node.data / "db0/twin").unlink()
+        self.await_new_twins_and_cut_logs()
+
+    def await_new_twins_and_cut_logs(self) -> None:
+        def has_new_twin(node: Node) -> bool:
+            return "twin is made anew" in node.logged() and (node.data / "db0/twin").exists()
+
+        wait_until(lambda: all(map(has_new_twin, self.nodes)), "new twins", 60, pause=0.2)
         self.restart_after(lambda node: os.truncate(node.data / "db0/log", 0))
         self.assert_mail_is_kept()

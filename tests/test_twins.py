@@ -1,6 +1,7 @@
 """The second file that has each log's bytes."""
 
 import os
+from pathlib import Path
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
@@ -9,6 +10,14 @@ from harness.disk import LOG_BYTES
 from harness.system import in_parallel, wait_until
 
 USER = address(0)
+
+
+def held_bytes(twin: Path) -> int:
+    """A twin that is being made anew is absent for a moment."""
+    try:
+        return twin.stat().st_blocks * 512
+    except FileNotFoundError:
+        return 0
 
 
 class Twins(ClusterCase):
@@ -29,8 +38,12 @@ class Twins(ClusterCase):
         for number in range(count):
             lmtp.deliver(USER, mail.message(number, 4_000_000))
         self.cluster.checkpoint()
+        self.assert_mail_outlasts_cut_logs(count)
+
+    def assert_mail_outlasts_cut_logs(self, count: int) -> None:
+        """That is `count` earlier messages, and a new one."""
         last = mail.message("the last", 60_000)
-        lmtp.deliver(USER, last)
+        self.cluster.living().lmtp().deliver(USER, last)
         for node in self.cluster.nodes:
             node.pause()
         for node in self.cluster.nodes:
@@ -93,15 +106,20 @@ class Twins(ClusterCase):
         node.lmtp().deliver(USER, mail.message("after a truncation", 1000))
         for number in range(8):
             node.lmtp().deliver(USER, mail.message(number, 4_000_000))
-        self.assertGreater(twin.stat().st_blocks * 512, 20 << 20)
+        self.assertGreater(held_bytes(twin), 20 << 20)
         small_disks.run("mount", "-o", "remount,size=300m", node.data)
-        wait_until(lambda: twin.stat().st_blocks * 512 <= 12 << 20, "the twin to shrink")
+        wait_until(lambda: 0 < held_bytes(twin) <= 12 << 20, "the twin to shrink")
         small_disks.run("mount", "-o", "remount,size=2048m", node.data)
+        wait_until(lambda: held_bytes(twin) >= LOG_BYTES, "the twin to grow again")
+        self.assert_mail_outlasts_cut_logs(9)
 
-        def is_whole() -> bool:
-            return twin.read_bytes().rstrip(b"\0") == (node.data / "db0/log").read_bytes().rstrip(b"\0")
-
-        wait_until(is_whole, "a whole twin", 60, pause=0.5)
+    def test_a_twin_has_its_blocks_before_they_are_written(self) -> None:
+        small_disks.mount(self, self.new_cluster(databases=1, users=1), [200] * 3)
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        for node in self.cluster.nodes:
+            twin = node.data / "db0/twin"
+            wait_until(lambda twin=twin: held_bytes(twin) >= 4 << 20, "the twin's blocks")
 
 
 class NoRoomForATwin(ClusterCase):

@@ -12,13 +12,13 @@ use rustix::process::{
     Pid, Resource, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
 };
 use serde::Deserialize;
+use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 use crate::admin::Admin;
 use crate::bottleneck::{Bottleneck, Sender};
-use crate::folder::Folder;
 
 pub const PASSWORD: &str = "bench";
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -108,10 +108,6 @@ pub struct Site {
     /// Where to put the cluster, which is deleted afterwards [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Give the cluster a loop device of this size, so that the device's flushes are the server's
-    /// syncs. Syncs that overlap share a flush, so count at a low --rate. Needs root
-    #[arg(long, value_name = "GIB")]
-    own_disk_gib: Option<u32>,
     /// The first of 25 ports
     #[arg(long, default_value_t = 12300, value_parser = clap::value_parser!(u16).range(1..65_500))]
     pub base_port: u16,
@@ -127,14 +123,10 @@ pub struct Site {
 
 impl Site {
     /// A new one, which is deleted when dropped.
-    pub fn folder(&self) -> anyhow::Result<Folder> {
+    pub fn folder(&self) -> anyhow::Result<TempDir> {
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
-        let mut folder = Folder::new_in(&parent)?;
-        if let Some(gib) = self.own_disk_gib {
-            folder.mount_own_disk(u64::from(gib) << 30)?;
-        }
-        Ok(folder)
+        Ok(TempDir::with_prefix_in("candor-bench-", parent)?)
     }
 }
 
@@ -151,7 +143,7 @@ pub struct Cluster {
     pub ca_file: Option<PathBuf>,
     admins: Vec<Admin>,
     group: Option<ProcessGroup>,
-    pub folder: Folder,
+    pub folder: TempDir,
 }
 
 /// `candor dev` and all the nodes. Its leader is never reaped, so the id stays this group's.
@@ -199,14 +191,14 @@ impl Cluster {
     }
 
     /// The caller ends the processes. The folder goes with the cluster.
-    pub fn started_by_caller(manifest: &Path, folder: Folder) -> anyhow::Result<Self> {
+    pub fn started_by_caller(manifest: &Path, folder: TempDir) -> anyhow::Result<Self> {
         Self::described_in(manifest, None, folder)
     }
 
     fn described_in(
         manifest: &Path,
         group: Option<ProcessGroup>,
-        folder: Folder,
+        folder: TempDir,
     ) -> anyhow::Result<Self> {
         let text = std::fs::read(manifest).with_context(|| format!("cannot read {manifest:?}"))?;
         let Manifest {

@@ -6,7 +6,6 @@
 pub mod admin;
 pub mod bottleneck;
 pub mod cluster;
-mod folder;
 pub mod folders;
 pub mod idle;
 pub mod load;

@@ -17,6 +17,7 @@ mod search;
 pub(crate) mod server;
 pub(crate) mod storm;
 mod timeline;
+mod traced_io;
 pub(crate) mod users;
 
 use std::num::NonZeroUsize;
@@ -64,6 +65,10 @@ pub struct Options {
     /// Trouble for one of Candor's nodes during the window
     #[arg(long, requires = "rate", conflicts_with_all = ["start", "search"])]
     fault: Option<Fault>,
+    /// Count the syncs and the bytes of each kind of file, with strace. That slows the server, so
+    /// give a low --rate, and disregard the times
+    #[arg(long, conflicts_with = "search")]
+    count_syncs: bool,
     /// In the window, each call to each of Candor's disks takes from 1 ms up to this
     #[arg(long, value_name = "MS", conflicts_with = "start", value_parser = clap::value_parser!(u64).range(1..=1000))]
     disk_ms: Option<u64>,
@@ -107,8 +112,10 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     allow_many_connections()?;
     let seed = options.seed.map_or_else(getrandom::u64, Ok)?;
     let count = options.users.unwrap_or(options.mix.users());
-    let needs_faulty_disks =
-        options.disk_ms.is_some() || options.fault.is_some_and(|it| it != Fault::Kill);
+    // With the injector on, threads do all the I/O, and strace can see it.
+    let needs_faulty_disks = options.count_syncs
+        || options.disk_ms.is_some()
+        || options.fault.is_some_and(|it| it != Fault::Kill);
     let server = Server::start(&options.server, count, needs_faulty_disks).await?;
     let door_of = server.assign_doors(&options.server, count).await?;
     let mut run = Run {
@@ -234,6 +241,10 @@ impl Run<'_> {
             }
         }
         self.say("measuring");
+        let trace = match options.count_syncs {
+            true => Some(traced_io::Trace::start().await?),
+            false => None,
+        };
         let (before, retries) = (Reading::take(server.folder())?, self.users.doors.retries());
         let length = Duration::from_secs(options.seconds);
         let window = async {
@@ -251,6 +262,9 @@ impl Run<'_> {
         let memory_bytes = meter::server_memory_bytes();
         let is_idle = self.settle().await?;
         let after = Reading::take(server.folder())?;
+        if let Some(trace) = trace {
+            trace.finish()?.print(record.samples.len());
+        }
 
         let figures = Figures::new(&record, before, after, memory_bytes);
         let memory_limit_mib =

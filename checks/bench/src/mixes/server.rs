@@ -10,13 +10,13 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connections::Door;
 use super::meter;
 use crate::cluster::{Cluster, PASSWORD, Site, user_address};
-use crate::folder::Folder;
 
 /// A server that uses less of a core than this, for a whole second, has no work left.
 const IDLE_CORES: f64 = 0.1;
@@ -92,7 +92,7 @@ pub enum Server {
 pub struct Other {
     door: Door,
     stop: Option<Command>,
-    folder: Folder,
+    folder: TempDir,
 }
 
 impl Drop for Other {

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
+use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::faults::{DISKS, Fault};
 use super::network::Host;
 use super::{Options, VICTIM};
 use crate::cluster::Cluster;
-use crate::folder::Folder;
 
 /// Dropping it ends the processes, and then deletes their data.
 pub struct Servers {
@@ -55,7 +55,7 @@ impl Servers {
     pub async fn start(options: &Options) -> anyhow::Result<Self> {
         let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
-        let folder = Folder::new_in(&parent)?;
+        let folder = TempDir::with_prefix_in("candor-bench-", parent)?;
         let (dir, one_way) = (folder.path(), options.round_trip() / 2);
         let logs = options.logs.as_deref().unwrap_or(dir);
         std::fs::create_dir_all(logs)?;

@@ -13,7 +13,6 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use crate::cluster::Cluster;
-use crate::folder::Folder;
 use crate::scale::passwd_line;
 use crate::sick_server::recover;
 use record::Record;
@@ -50,7 +49,7 @@ pub struct Fleet {
 
 impl Fleet {
     fn open(&self) -> anyhow::Result<Cluster> {
-        Cluster::started_by_caller(&self.cluster, Folder::new_in(&std::env::temp_dir())?)
+        Cluster::started_by_caller(&self.cluster, tempfile::tempdir()?)
     }
 }
 

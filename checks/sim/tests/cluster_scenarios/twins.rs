@@ -59,6 +59,11 @@ fn so_it_does_just_after_a_switchover() {
 fn and_on_disks_that_have_lost_their_twins_and_have_no_room_for_new_ones() {
     let script = |cluster: &mut Cluster, [active, _]: [NodeId; 2]| {
         stop_clients(cluster);
+        // The copies take their reserves only from a disk that tells its size.
+        NODES
+            .into_iter()
+            .for_each(|node| cluster.leave_free(node, 64 << 20));
+        cluster.run_for(SECOND);
         cluster.deliver_to(active, COLD, 60_000).unwrap();
         cluster.save(&NODES);
         for node in NODES {
@@ -71,6 +76,10 @@ fn and_on_disks_that_have_lost_their_twins_and_have_no_room_for_new_ones() {
             cluster.start(node);
         }
         cluster.await_health();
+        // A checkpoint then takes much longer than a commit.
+        NODES
+            .into_iter()
+            .for_each(|node| cluster.slow_disk(node, SECOND / 20));
         assert!(cluster.empty_inbox(active, COLD));
         destroy_logs_and_read_the_mail(cluster, active);
     };
