@@ -45,3 +45,5 @@ The twin has the log's offsets, so whatever overwrites deleted mail in one does 
 - `inotify`. It reports each of our own writes too, and no look helps if the crash comes first.
 
 A twin that is deleted for want of room protects nothing, so it now [becomes short](bugs/small-disks-had-no-twin.md) instead.
+
+This design was [replaced in 0.5.0](a-twin-on-one-disk.md).

@@ -452,3 +452,16 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 |---|---|
 | The expected failure `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is replaced by `test_pop3_waits_until_a_pass_names_the_keyword` | [No design can know the keyword](bugs/pop3-offered-what-the-source-had-hidden.md). The new test demands that POP3 offers nothing until it is told, and then just what the source offered |
 | `test_other_mail_that_gets_a_withheld_uid_is_offered` and `test_a_keywords_name_alone_withholds_nothing` give `--pop3-hid-nothing` | POP3 refuses otherwise. No assertion changed |
+
+## The twin is a ring of its own
+
+Nobody else has checked these.
+
+| change | why, and how strict |
+|---|---|
+| `test_twins_that_failed_or_were_deleted_return_to_an_idle_database` waits for new twins, and no longer for the mail in them. The write error strikes the active | A new twin starts empty, after a checkpoint. The test still cuts every log, and demands the mail |
+| `test_they_give_their_room_to_a_disk_that_fills_and_come_back` waits for the twin's size, and no longer for the log's bytes in it. It then cuts every log, and demands the mail | A twin has no log from before the checkpoint. The demand for the mail is new |
+| `test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log` looks for another line in the node's log, and sets no file time | File times no longer decide anything |
+| The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint |
+| A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers |
+| The invariant that jobs await only uncommitted changes also allows those that await a checkpoint in place of a twin | That wait is new |

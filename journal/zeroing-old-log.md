@@ -17,3 +17,18 @@ Its checker holds zeroed log to the same rules as reused log.
 Six batches of 40 stormy seeds were run once with that age. Two passed. Four stopped at a run that was not quiet in time at its end. In the one that was traced, a large ring was still being zeroed. The regular stormy runs have no zeroing.
 
 A wrong guess: that each passive knows how far the other has got. It hears that only with the next record, so an idle one never zeroed its last log. The active now sends a probe when log grows old.
+
+## Nodes that run only briefly
+
+The age of the noted position counted only while the node ran, and an idle copy saved it every 5 minutes. So a node that never ran that long never zeroed its log.
+
+| option | against it |
+|---|---|
+| Save the age more often | Any interval leaves some shorter run, and each save is a checkpoint of an idle database. Not built |
+| Save it at a clean stop | A node that restarts often is likely to crash. Not built |
+| Zero all that is allowed at every start | A rolling upgrade would then discard the log that a lagging copy or a lost page is about to need. Not built |
+| **Save the wall-clock time at which the position was noted** | A clock that is wrong at a start can bring one zeroing forward. That is safe, since I9 still guards it |
+
+The time follows the root's other fields, where 0.4.0 does not look. Only a start reads it, so a clock that jumps while the node runs changes nothing.
+In a run's first 5 minutes, progress is saved every 8 MiB, and the end of a period at once. A copy needs one checkpoint in its life before any of this works, which takes one run of a minute.
+`test_and_if_they_run_for_only_seconds_an_hour` shows it.

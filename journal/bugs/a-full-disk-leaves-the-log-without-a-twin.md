@@ -11,6 +11,6 @@ Mail that is under way when a twin runs out of its reserve is exposed in the sam
 But in the case above the copies did not become healthy within 60 s. Opening an epoch is itself a write, so a full disk would serve no reads, and nobody could delete mail to make room.
 That takes one ordinary fault, while the loss also takes a truncation and a crash on two nodes. So this was not kept.
 
-**Fix.** Open. The disk layer would have to know which records are new mail, and the store would have to take back those alone.
+**Fix.** The store now writes the twin itself, and a record that the twin could not take gets its second place from a checkpoint, which its reply waits for: [a-twin-on-one-disk.md](../a-twin-on-one-disk.md).
 
-**Test.** `test_a_deletion_outlasts_a_truncation_and_a_crash` is expected to fail.
+**Test.** `test_a_deletion_outlasts_a_truncation_and_a_crash`.

@@ -248,7 +248,11 @@ impl Host {
     async fn is_blank(&self, database: DatabaseId) -> bool {
         let disk = self.0.volumes.of(database).disk();
         let is_empty = move |kind| disk.length(FileId { database, kind }) == Ok(0);
-        let looking = move || is_empty(FileKind::Log) && is_empty(FileKind::Pages);
+        let looking = move || {
+            [FileKind::Log, FileKind::Twin, FileKind::Pages]
+                .into_iter()
+                .all(is_empty)
+        };
         tokio::task::spawn_blocking(looking).await.unwrap_or(false)
     }
 

@@ -4,28 +4,15 @@ use candor_store::{TwinPlan, TwinUse};
 
 use crate::context::Context;
 
-/// The uses of the leader's twin and of the followers' twins, for comparing their costs.
-static TRIAL: std::sync::LazyLock<(TwinUse, TwinUse)> =
-    std::sync::LazyLock::new(|| match std::env::var("CANDOR_TWIN").as_deref() {
-        Ok("active-only") => (TwinUse::Mirror, TwinUse::Spare),
-        Ok("synced-alone") => (TwinUse::SyncedAlone, TwinUse::SyncedAlone),
-        Ok("one-flush") => (TwinUse::OneFlush, TwinUse::OneFlush),
-        Ok("active-only,synced-alone") => (TwinUse::SyncedAlone, TwinUse::Spare),
-        Ok("active-only,one-flush") => (TwinUse::OneFlush, TwinUse::Spare),
-        _ => (TwinUse::Mirror, TwinUse::Mirror),
-    });
-
 impl Context {
     pub fn plan_twin(&mut self) {
-        let (as_leader, as_follower) = *TRIAL;
         let as_follower = match self.is_log_current() {
-            true if as_follower == TwinUse::Spare && self.sound_through.0 == 0 => TwinUse::Mirror,
-            true => as_follower,
+            true => TwinUse::Mirror,
             false => TwinUse::Held,
         };
         let (allowed_bytes, tolerated_bytes) = self.space.twin_sizes();
         self.store.plan_twin(TwinPlan {
-            as_leader,
+            as_leader: TwinUse::Mirror,
             as_follower,
             allowed_bytes,
             tolerated_bytes,

@@ -23,9 +23,6 @@ pub enum TwinUse {
     Mirror,
     /// Both files are written, and only the twin is synced. The log is synced with each checkpoint.
     SyncedAlone,
-    /// Both files are written, and then only the log is synced. That flushes the device's cache, and so
-    /// saves the twin too, if its blocks were all written before and the file system is ext4 or XFS.
-    OneFlush,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +94,7 @@ impl Store {
     pub fn plan_twin(&mut self, plan: TwinPlan) {
         assert!(matches!(
             plan.as_leader,
-            TwinUse::Mirror | TwinUse::SyncedAlone | TwinUse::OneFlush
+            TwinUse::Mirror | TwinUse::SyncedAlone
         ));
         self.twin.plan = plan;
     }
@@ -133,10 +130,7 @@ impl Store {
     }
 
     pub(super) fn writes_twin(&self) -> bool {
-        matches!(
-            self.twin_use(),
-            TwinUse::Mirror | TwinUse::SyncedAlone | TwinUse::OneFlush
-        )
+        matches!(self.twin_use(), TwinUse::Mirror | TwinUse::SyncedAlone)
     }
 
     /// Whether this copy leads, and its twin lacks some of the log since the checkpoint.
@@ -158,13 +152,7 @@ impl Store {
         let Some((mut to_log, end)) = self.log.next_write(&self.config, &mut self.out) else {
             return;
         };
-        let mut to_twin = self.next_twin_writes(end);
-        let has_one_flush = self.twin_use() == TwinUse::OneFlush;
-        for request in to_twin.iter_mut().filter(|_| has_one_flush) {
-            if let Request::Write { sync, .. } = request {
-                *sync = false;
-            }
-        }
+        let to_twin = self.next_twin_writes(end);
         let is_log_synced = to_twin.is_empty() || self.twin_use() == TwinUse::Mirror;
         if !is_log_synced && let Request::Write { sync, .. } = &mut to_log {
             (*sync, self.twin.unsynced_log_end) = (false, end);
@@ -173,7 +161,7 @@ impl Store {
             end,
             pending_requests: to_twin.len() + 1,
             is_log_synced,
-            has_twin_failed: has_one_flush,
+            has_twin_failed: false,
         });
         for request in to_twin {
             self.out.submit(request, Then::TwinWritten);
