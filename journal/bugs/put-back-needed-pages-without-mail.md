@@ -14,5 +14,6 @@ An account that was in the middle of a long change also needs the pages of free 
 **Two runs at once.** A reader suspected a race. Three runs through three nodes doubled none of 40 messages, on 0.4.0 too: each run fences off the earlier ones.
 Reading showed one real race. A script was stored under its old name if that had been free a moment before, and so could replace one that another run or the user had just stored.
 It is now stored under a name that follows from its text, and then renamed, which replaces nothing. No test provokes that race.
+The first form of this left the script under its spare name if the run broke off between the two steps, which `test_broken_off` found. The next run now finishes the renaming.
 
 **Tests.** `test_put_back_damaged`.

@@ -95,10 +95,14 @@ pub(super) async fn put_back_scripts(
     for old_name in then.scripts().await?.names {
         let source = then.script(&old_name).await?;
         let digest = blake3::hash(&source);
+        let spare_name = format!("put back {}", &digest.to_hex()[..8]);
         if !texts.insert(digest.into()) {
+            // An earlier run may have broken off between storing and renaming it.
+            if let Some(service) = service.filter(|_| names.contains(&spare_name)) {
+                give_old_name(service, &report.address, spare_name, &old_name).await?;
+            }
             continue;
         }
-        let spare_name = format!("put back {}", &digest.to_hex()[..8]);
         let name = match service {
             None if names.contains(&old_name) => Some(spare_name),
             None => Some(old_name.clone()),
@@ -129,14 +133,27 @@ async fn add_script(
     spare_name: String,
     old_name: &str,
 ) -> Result<Option<String>, ApiError> {
-    let edit = async |edit| service.change(user, Change::EditScripts(edit)).await;
     let name = spare_name.clone();
-    let Answer::Script(Ok(_)) = edit(ScriptEdit::Put { name, source }).await? else {
-        return Ok(None);
-    };
+    let put = Change::EditScripts(ScriptEdit::Put { name, source });
+    match service.change(user, put).await? {
+        Answer::Script(Ok(_)) => give_old_name(service, user, spare_name, old_name)
+            .await
+            .map(Some),
+        _ => Ok(None),
+    }
+}
+
+/// Returns the name that the script has afterwards. It keeps the spare one if the old one is taken.
+async fn give_old_name(
+    service: &Fenced,
+    user: &Address,
+    spare_name: String,
+    old_name: &str,
+) -> Result<String, ApiError> {
     let (from, to) = (spare_name.clone(), old_name.to_owned());
-    Ok(Some(match edit(ScriptEdit::Rename { from, to }).await? {
+    let rename = Change::EditScripts(ScriptEdit::Rename { from, to });
+    Ok(match service.change(user, rename).await? {
         Answer::Script(Err(ScriptRefusal::Exists)) => spare_name,
         _ => old_name.to_owned(),
-    }))
+    })
 }
