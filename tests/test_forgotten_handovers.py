@@ -49,6 +49,7 @@ class ForgottenHandovers(ClusterCase):
         for key in self.etcd.contents():
             if "/commits/" in key:
                 self.etcd.ask("del", key)
+        self.etcd.forget_stand_ins()
         for node, disk in zip(sources, disks, strict=True):
             shutil.rmtree(node.data / "db0")
             shutil.copytree(disk / "db0", node.data / "db0")

@@ -10,9 +10,13 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import Pages, holding
 from harness.system import in_parallel, wait_until
-from test_moves import Moves
 
 USER, SIZE = address(0), 60_000
+
+
+def record(etcd):
+    stored = next(it for key, it in etcd.contents().items() if key.endswith("/databases/0"))
+    return json.loads(stored)["assignment"]
 
 
 class TwoLiars(ClusterCase):
@@ -39,11 +43,7 @@ class TwoLiars(ClusterCase):
             return {uid: mail.without_trace(body) for uid, body in session.bodies().items()}
 
     def await_ackers(self, *nodes):
-        def ackers():
-            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
-            return set(json.loads(record)["assignment"]["ackers"])
-
-        wait_until(lambda: ackers() == {node.id for node in nodes}, "the ackers")
+        wait_until(lambda: set(record(self.etcd)["ackers"]) == {node.id for node in nodes}, "the ackers")
 
     def drop_the_third(self):
         self.third.kill()
@@ -68,6 +68,10 @@ class TwoLiars(ClusterCase):
         # Longer than a candidate gives the third copy to answer.
         time.sleep(3)
         self.assertEqual(self.database()["state"], "waiting")
+
+    def assert_keeps_the_mail(self):
+        wait_until(lambda: self.database()["active"], self.cluster.summary)
+        self.assertIn(mail.message("precious", SIZE), self.inbox().values())
 
     def test_mail_that_only_a_dropped_acker_has_is_waited_for(self):
         self.lie()
@@ -126,7 +130,7 @@ class TwoLiars(ClusterCase):
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_waits()
 
-    def test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks(self):
+    def test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks(self):
         self.drop_the_third()
         # Its node runs, but cannot open the copy.
         (self.third.data / "db0").rename(self.folder / "old-disk")
@@ -134,6 +138,7 @@ class TwoLiars(ClusterCase):
         self.third.start()
         with contextlib.closing(self.third.lmtp()) as lmtp:
             lmtp.deliver(USER, mail.message("its links work"))
+        wait_until(lambda: record(self.etcd)["stand_ins"] == [self.third.id], "the stand-in")
         self.etcd.kill()
         self.lie()
         self.deliver("precious")
@@ -142,7 +147,7 @@ class TwoLiars(ClusterCase):
                 getattr(node, step)()
         self.etcd.start()
         in_parallel(lambda node: node.start(), self.liars)
-        self.assert_waits()
+        self.assert_keeps_the_mail()
 
     def test_no_uid_names_two_messages(self):
         self.drop_the_third()
@@ -161,16 +166,14 @@ class TwoLiars(ClusterCase):
             for node in self.cluster.nodes:
                 getattr(node, step)()
 
-    def test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks(self):
+    def test_a_third_node_that_crashes_too_has_the_mail(self):
         self.etcd.kill()
         self.lie()
-        # Its copy's part of the mail was still in memory.
-        self.third.fault("start-cache-fault")
         self.deliver("precious")
         self.crash_all()
         self.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
-        self.assert_waits()
+        self.assert_keeps_the_mail()
 
     # No design keeps it: with the third node and etcd both down, no trace of the mail is left.
     @unittest.expectedFailure
@@ -186,68 +189,3 @@ class TwoLiars(ClusterCase):
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.cluster.wait_healthy()
         self.assertIn(mail.message("precious", SIZE), self.inbox().values())
-
-
-class StandIns(Moves, ClusterCase):
-    uses_etcd = True
-
-    def test_they_save_the_position_for_a_dead_third_copy_and_are_waited_for(self):
-        cluster = self.start(nodes=9, databases=1, users=1, cache_mib=4, faulty_disks=True)
-        cluster.wait_healthy()
-        leaving, acker, third, _, _, *stand_ins, active = cluster.nodes
-        self.begin(leaving, active)
-        self.await_move(leaving, active)
-        cluster.wait_healthy()
-        cluster.switch_over(0, active)
-        cluster.wait_healthy()
-        third.kill()
-
-        def ackers():
-            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
-            return json.loads(record)["assignment"]["ackers"]
-
-        def await_reason(words):
-            wait_until(lambda: words in str(cluster.databases()[0].get("reason")), cluster.summary)
-
-        wait_until(lambda: ackers() == [acker.id], "the ackers")
-        self.etcd.kill()
-        for node in (active, acker):
-            node.fault("start-cache-fault")
-        with contextlib.closing(leaving.lmtp()) as lmtp:
-            lmtp.deliver(USER, mail.message("precious", SIZE))
-        for step in ("pause", "kill"):
-            for node in cluster.others(third):
-                getattr(node, step)()
-        self.etcd.start()
-        in_parallel(lambda node: node.start(), [it for it in cluster.others(third) if it not in stand_ins])
-        await_reason("only these nodes can tell")
-        in_parallel(lambda node: node.start(), stand_ins[:2])
-        await_reason("lost committed log")
-
-
-class SmallFleet(Moves, ClusterCase):
-    uses_etcd = True
-
-    def test_without_etcd_and_the_third_copy_a_node_without_a_copy_saves_the_position(self):
-        cluster = self.start(nodes=5, databases=1, users=1, cache_mib=4, faulty_disks=True)
-        cluster.wait_healthy()
-        active, (acker, third) = self.active(), self.passives()
-        third.kill()
-
-        def ackers():
-            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
-            return json.loads(record)["assignment"]["ackers"]
-
-        wait_until(lambda: ackers() == [acker.id], "the ackers")
-        self.etcd.kill()
-        for node in (active, acker):
-            node.fault("start-cache-fault")
-        with contextlib.closing(active.lmtp()) as lmtp:
-            lmtp.deliver(USER, mail.message("precious", SIZE))
-        for step in ("pause", "kill"):
-            for node in cluster.others(third):
-                getattr(node, step)()
-        self.etcd.start()
-        in_parallel(lambda node: node.start(), cluster.nodes[3:])
-        in_parallel(lambda node: node.start(), cluster.nodes[:3])
-        wait_until(lambda: "lost committed log" in str(cluster.databases()[0].get("reason")), cluster.summary)

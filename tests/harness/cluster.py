@@ -158,7 +158,8 @@ class Node:
         return target
 
     def forget_saved_commits(self):
-        """Takes away the commit positions that the stopped node has saved as a third party."""
+        """Takes away the commit positions and the log that the stopped node has saved as a third party."""
+        shutil.rmtree(self.data / "stand-in", ignore_errors=True)
         for name in ("commits-a", "commits-b"):
             (self.data / name).unlink(missing_ok=True)
 

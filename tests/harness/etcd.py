@@ -78,6 +78,14 @@ class Etcd:
         found = json.loads(self.ask("get", "--prefix", "", "--write-out=json")).get("kvs", [])
         return {decoded(item["key"]): decoded(item.get("value", "")) for item in found}
 
+    def forget_stand_ins(self):
+        """As if no record had named any, so that a start waits for none. All nodes must be down."""
+        for key, stored in self.contents().items():
+            if "/databases/" in key:
+                record = json.loads(stored)
+                record["assignment"]["stand_ins"] = []
+                self.ask("put", key, json.dumps(record))
+
     def write_as_another_user(self, times):
         request = json.dumps({"key": base64.b64encode(b"/another").decode()}).encode()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -11,8 +11,8 @@ mod late_swaps;
 mod state;
 mod steps;
 
-use candor_replica::decisions::{Heard, Tally, claim, judge_with_votes, outdates};
-use candor_replica::{InstanceId, Member, NodeId, NotedCommit};
+use candor_replica::decisions::{Heard, Tally, claim, outdates};
+use candor_replica::{InstanceId, Member, NodeId};
 use stateright::{Model, Property};
 
 pub use late_swaps::Answer;
@@ -236,7 +236,7 @@ impl DeposedActive {
             has_watched_pair: world.copies[by].is_watch_proven,
             ..Tally::default()
         };
-        let permit = judge_with_votes(&claim, NotedCommit::default(), &heard, &tally).ok()?;
+        let permit = crate::product::judge_with_votes(&claim, &heard, tally)?;
 
         let epochs: u16 = permit.chain.iter().map(|run| 1 << run.epoch.0).sum();
         let mut logs = fenced.iter().map(|&it| world.copies[it].log);

@@ -4,7 +4,7 @@
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
 //! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage,
-//! and [`vouching`] and [`deposed_active`] are of a coordinator that goes back unseen.
+//! and [`vouching`] and [`deposed_active`] are of a coordinator that goes back unseen. [`three_disks`] is of the commit rule.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
@@ -41,6 +41,7 @@ mod search;
 mod steps;
 pub mod stopping;
 pub mod third_parties;
+pub mod three_disks;
 pub mod vouching;
 pub mod witnessed_reads;
 mod world;

@@ -122,7 +122,7 @@ impl Scenario {
             position: self.position(noted),
             ..NotedCommit::default()
         };
-        let permit = decisions::judge(&assignment, noted, &heard).ok()?;
+        let permit = decisions::judge_copies(&assignment, noted, &heard).ok()?;
         let mut epochs = Vec::new();
         for run in &permit.chain {
             epochs.resize(self.index(run.end).into(), run.epoch.0 as u8);
@@ -246,4 +246,22 @@ fn assignment(record: Record) -> Assignment {
         placement_number: placement.number,
         ..Assignment::new(placement.copies)
     }
+}
+
+/// The product's verdict where no note and no stand-in adds anything.
+pub(crate) fn judge_with_votes(
+    claim: &Assignment,
+    copies: &Heard,
+    votes: decisions::Tally,
+) -> Option<decisions::Permit> {
+    let evidence = decisions::Evidence {
+        claim,
+        noted_commit: NotedCommit::default(),
+        copies,
+        stand_ins: &decisions::Holdings::new(),
+        votes,
+        force: None,
+        fenced: None,
+    };
+    evidence.judge().ok()
 }

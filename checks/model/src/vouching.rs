@@ -9,10 +9,9 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::LazyLock;
 
-use candor_replica::decisions::{Heard, Standing, Tally, claim, judge_with_votes};
+use candor_replica::decisions::{Heard, Standing, Tally, claim};
 use candor_replica::{
-    Assignment, DataFolderId, Enrolment, InstanceId, Member, Move, NodeId, NodeMemory, NotedCommit,
-    Seen, Voters,
+    Assignment, DataFolderId, Enrolment, InstanceId, Member, Move, NodeId, NodeMemory, Seen, Voters,
 };
 use candor_store::{Epoch, Position, Run};
 use stateright::{Model, Property};
@@ -219,7 +218,7 @@ impl Vouching {
                         && (has_written || tally.majority_confirms(record.epoch)))
             }
             Record::Claimed => {
-                judge_with_votes(&record, NotedCommit::default(), &passives(), &tally).is_ok()
+                crate::product::judge_with_votes(&record, &passives(), tally).is_some()
             }
             _ => false,
         }

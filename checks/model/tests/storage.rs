@@ -10,6 +10,7 @@ use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
 use candor_model::lost_maps::{self, A_START_FINDS_ALL, LostMaps};
 use candor_model::moved_copy::{self, ALL_IS_MENDED, MovedCopy, PAGE_OUTLIVES_THE_OLD_COPY};
 use candor_model::third_parties::{self, ThirdParties};
+use candor_model::three_disks::{self, ThreeDisks};
 use candor_model::witnessed_reads::{self, NO_STALE_READ, WitnessedReads};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -222,5 +223,46 @@ fn a_third_party_hears_of_each_commit_before_its_client() {
     }
     for mutation in [DroppedAckerIsEnough, OneStandInSaves, OneStandInTells] {
         assert_loses(model(true, false, Some(mutation)));
+    }
+}
+
+/// Once with two changes of the record, once with a move, and once with a coordinator that goes back.
+fn three_disk_models(mutation: Option<three_disks::Mutation>) -> [ThreeDisks; 3] {
+    [(2, false, false), (1, true, false), (1, false, true)].map(
+        |(swaps, moves_a_copy, restores_coordinator)| ThreeDisks {
+            records: 2,
+            swaps,
+            moves_a_copy,
+            restores_coordinator,
+            mutation,
+            verdicts: Default::default(),
+        },
+    )
+}
+
+#[test]
+fn a_reply_on_three_disks_outlasts_two_that_forget() {
+    three_disk_models(None).into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn each_weaker_commit_rule_is_caught() {
+    use three_disks::Mutation::*;
+    use three_disks::{NO_OPERATOR, NO_SILENT_LOSS, POWER_CUT_IS_HARMLESS};
+    for (promise, mutation) in [
+        (NO_SILENT_LOSS, TwoDisksWillDo),
+        (POWER_CUT_IS_HARMLESS, NoteAheadOfCommit),
+        (NO_OPERATOR, CommitOnTwoDisks),
+        (NO_SILENT_LOSS, UnnamedDiskCounts),
+        (NO_SILENT_LOSS, LeavingDiskCounts),
+        (NO_SILENT_LOSS, DropWithoutCommit),
+        (NO_SILENT_LOSS, StandInSkipsRecords),
+        (NO_SILENT_LOSS, ReleaseOnTwoCopies),
+        (NO_SILENT_LOSS, EvictWithoutTrace),
+        (NO_SILENT_LOSS, SilentStandInIsSkipped),
+        (NO_OPERATOR, OnlyNamedNodesAreAsked),
+    ] {
+        let [model, ..] = three_disk_models(Some(mutation));
+        assert_breaks(promise, model);
     }
 }

@@ -1,6 +1,7 @@
 //! A node's disk, and the time that its requests take.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use candor_disk::{
@@ -16,6 +17,7 @@ use super::moves::first_placement;
 use super::process::Local;
 use super::read_errors::Burst;
 use super::sources::Log;
+use super::stand_ins::Files;
 use super::swarm::micros;
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
@@ -36,6 +38,8 @@ pub(super) struct Device {
     /// What it has saved as a third party.
     pub saved_commit: SavedCommit,
     backed_up_commit: SavedCommit,
+    pub stand_in: Arc<Mutex<Files>>,
+    backed_up_stand_in: Files,
     /// A fault has replaced it, or has made it lie, since its copy was last verified.
     pub may_be_emptied: bool,
     /// Added to every request.
@@ -61,6 +65,8 @@ impl Device {
             backed_up_memory: NodeMemory::default(),
             saved_commit: SavedCommit::default(),
             backed_up_commit: SavedCommit::default(),
+            stand_in: Arc::default(),
+            backed_up_stand_in: Files::default(),
             may_be_emptied: false,
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
@@ -79,8 +85,13 @@ impl Device {
             placement: self.placement.clone(),
             memory: self.memory.clone(),
             saved_commit: self.saved_commit,
+            stand_in: Arc::new(self.stand_in_files().clone().into()),
             ..Self::new(random)
         }
+    }
+
+    pub fn stand_in_files(&self) -> MutexGuard<'_, Files> {
+        self.stand_in.lock().expect("no holder panics")
     }
 
     /// How long it takes to overwrite and sync one block of a node's own. `None` if the disk hangs.
@@ -249,6 +260,8 @@ impl Cluster {
         device.backed_up_placement = device.placement.clone();
         device.backed_up_memory = device.memory.clone();
         device.backed_up_commit = device.saved_commit;
+        let files = device.stand_in_files().clone();
+        device.backed_up_stand_in = files;
     }
 
     /// Kills the node, and puts its disk back to the last backup.
@@ -259,6 +272,7 @@ impl Cluster {
         device.placement = device.backed_up_placement.clone();
         device.memory = device.backed_up_memory.clone();
         device.saved_commit = device.backed_up_commit;
+        device.stand_in = Arc::new(device.backed_up_stand_in.clone().into());
         (self.sources).note_other_disk(node, device.backed_up_log.clone());
     }
 
@@ -279,6 +293,7 @@ impl Cluster {
         self.nodes[node].device.placement = first_placement();
         self.nodes[node].device.memory = NodeMemory::default();
         self.nodes[node].device.saved_commit = SavedCommit::default();
+        self.nodes[node].device.stand_in = Arc::default();
     }
 
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {

@@ -53,6 +53,7 @@ mod room;
 mod router;
 mod single_faults;
 mod sources;
+mod stand_ins;
 mod swarm;
 mod timelines;
 mod traps;

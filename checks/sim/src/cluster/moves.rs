@@ -65,7 +65,7 @@ pub(super) fn first_placement() -> Placement {
 }
 
 impl Cluster {
-    pub(super) fn machines(&self) -> &'static [NodeId] {
+    pub fn machines(&self) -> &'static [NodeId] {
         match self.swarm.moves_copies {
             true => &MACHINES,
             false => &NODES,

@@ -11,6 +11,7 @@ use super::Path;
 use super::clock::Clock;
 use super::device::Device;
 use super::process::{Local, Process};
+use super::stand_ins::Desk;
 use super::swarm::{Swarm, micros};
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
@@ -65,7 +66,8 @@ impl Cluster {
             node,
             number: self.random.random(),
         };
-        self.nodes[node].process = Some(Process::new(run, &self.swarm));
+        let desk = Desk::new(&self.nodes[node].device.stand_in, &self.swarm);
+        self.nodes[node].process = Some(Process::new(run, &self.swarm, desk));
         self.break_links(node);
         self.offer_archive(node);
         self.write_commit_files(node);

@@ -74,6 +74,9 @@ crate::totals::paths! {
     AckersChanged,
     /// Something was held back for an answer that came late.
     AlarmRang,
+    StandInSaved,
+    /// A reply has waited for the coordinator, since no third disk was in reach.
+    CommitNoted,
     TailCut,
     Seeding,
     RingLap,

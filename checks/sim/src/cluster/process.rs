@@ -20,6 +20,7 @@ use rand::RngExt;
 use super::Path;
 use super::room::Room;
 use super::router::{Attempt, Proving, Router, Routing};
+use super::stand_ins::Desk;
 use super::swarm::Swarm;
 use super::world::{Cluster, Run};
 
@@ -38,6 +39,8 @@ pub(super) enum Local {
     Health(NodeId, HealthMessage),
     Input(Input),
     Poll(NodeId, Poll),
+    ToStandIn(NodeId, candor_replica::ToStandIn),
+    StandInWrite,
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// The answer to the request with that number.
     Coordinator(u64, Option<CoordinatorReply>),
@@ -63,6 +66,7 @@ pub(super) enum Verification {
 pub(super) struct Process {
     pub run: Run,
     pub router: Router,
+    pub desk: Desk,
     /// While it is stopped, what has arrived meanwhile.
     pub paused: Option<Vec<Local>>,
     pub verification: Verification,
@@ -90,12 +94,13 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(run: Run, swarm: &Swarm) -> Self {
+    pub fn new(run: Run, swarm: &Swarm, desk: Desk) -> Self {
         let pacer = Pacer::default();
         pacer.set(swarm.repair);
         Self {
             run,
             pacer,
+            desk,
             other_disk: Default::default(),
             router: Router::new(run),
             paused: None,
@@ -196,6 +201,7 @@ impl Cluster {
                 gauge.sample(self.disk(node));
                 self.patrol(node);
                 self.review_alarm_for_room(node);
+                self.patrol_as_stand_in(node);
                 if self.swarm.moves_copies {
                     self.enrol(node);
                     self.follow_record(node);
@@ -215,6 +221,8 @@ impl Cluster {
             Local::HealthTick => self.tick_health(node),
             Local::Health(from, message) => self.hear_of_health(node, from, message),
             Local::Input(input) => self.input(node, input),
+            Local::ToStandIn(asker, request) => self.take_as_stand_in(node, (asker, request)),
+            Local::StandInWrite => self.work_as_stand_in(node),
             Local::Poll(asker, poll) => self.answer_poll(node, asker, &poll),
             Local::Coordinator(number, reply) if number == process.requests => {
                 self.input(node, Input::Coordinator(reply));
@@ -260,6 +268,7 @@ impl Cluster {
                 replica.handle(now, Input::PlacementSaved(saved));
                 self.recall_forcing(node, &replica);
                 replica.handle(now, Input::Voters(self.voters(node)));
+                replica.handle(now, Input::Nodes(self.node_infos()));
                 let shares = self.shares.get(node.0 as usize).cloned();
                 let database = (Database::new(replica).with_stride(self.swarm.stride))
                     .with_cluster_level(self.nodes[node].level.clone())
@@ -394,6 +403,8 @@ impl Cluster {
                 self.submit_io(run, Some(id), request);
             }
             Action::Send(to, message) => self.send_message(node, to, message),
+            Action::AskStandIn(to, request) => self.ask_stand_in(node, to, request),
+            Action::Note(writer, commit) => self.write_note(run, writer, commit),
             Action::Poll(to, poll) => self.send_poll(node, to, poll),
             Action::Coordinator(request) => self.ask_coordinator(run, request),
             Action::ChoreDone(_, report) => process.verification = Verification::Done(report),

@@ -20,6 +20,14 @@ impl Cluster {
         })
     }
 
+    /// As [`Cluster::calm`], before `upgrade finish` has brought the three-disk rule.
+    pub fn calm_at_level_5(seed: u64) -> Self {
+        Self::settled(seed, |random| Swarm {
+            level: 5,
+            ..Swarm::calm(random)
+        })
+    }
+
     /// As SIGINT to all of them at once.
     pub fn interrupt(&mut self, nodes: &[NodeId]) {
         for &node in nodes {

@@ -62,6 +62,7 @@ pub(super) struct Run {
     pub number: u64,
 }
 
+#[expect(clippy::large_enum_variant, reason = "the agenda is short")]
 pub(super) enum Event {
     Local(Run, Local),
     /// The disk gets round to a request. One without an id belongs to the opening of the store.

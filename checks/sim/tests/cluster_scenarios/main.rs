@@ -40,6 +40,7 @@ mod sources;
 mod standby;
 mod storms;
 mod stray_roots;
+mod three_disks;
 mod timelines;
 mod twins;
 mod two_liars;
@@ -69,8 +70,16 @@ fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
 }
 
 fn scenario_of(seed: u64, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
+    scenario_in(Cluster::calm, seed, script);
+}
+
+fn scenario_in(
+    start: fn(u64) -> Cluster,
+    seed: u64,
+    script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe,
+) {
     let run = panic::catch_unwind(|| {
-        let mut cluster = Cluster::calm(seed);
+        let mut cluster = start(seed);
         let mut nodes = NODES;
         nodes.rotate_left(cluster.active().unwrap().0 as usize);
         nodes[1..].rotate_left(seed as usize % 2);
@@ -82,9 +91,17 @@ fn scenario_of(seed: u64, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::Re
 
 /// The script passes, and fails without that defence.
 fn needs(defence: Sabotage, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
-    (0..2).for_each(|seed| scenario_of(seed, &script));
+    needs_in(Cluster::calm, defence, script);
+}
+
+fn needs_in(
+    start: fn(u64) -> Cluster,
+    defence: Sabotage,
+    script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe,
+) {
+    (0..2).for_each(|seed| scenario_in(start, seed, &script));
     Sabotage::set(Some(defence));
-    let run = panic::catch_unwind(|| scenario_of(0, &script));
+    let run = panic::catch_unwind(|| scenario_in(start, 0, &script));
     Sabotage::set(None);
     assert!(run.is_err(), "{defence:?} went unnoticed");
 }

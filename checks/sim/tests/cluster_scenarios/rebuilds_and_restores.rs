@@ -124,6 +124,9 @@ fn rebuild_on_a_wrong_word(cluster: &mut Cluster, [old, one, other]: [NodeId; 3]
     cluster.deliver_to(one, COLD, 1_000).unwrap();
     cluster.kill(one);
     cluster.kill(other);
+    // Or the rebuild would get the successor's mail from them.
+    cluster.empty_stand_in(NEW);
+    cluster.empty_stand_in(OTHER_NEW);
     cluster.restore_coordinator();
     cluster.reconnect_coordinator();
     cluster.heal_network();

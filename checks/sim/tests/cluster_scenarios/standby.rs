@@ -1,4 +1,5 @@
-//! One passive is served at once, and the other in batches. That must cost clients next to nothing.
+//! At format level 5 one passive is served at once, and the other in batches. That must cost clients
+//! next to nothing.
 
 use std::time::Duration;
 
@@ -6,11 +7,15 @@ use candor_replica::NodeId;
 use candor_sim::cluster::{Cluster, NODES, Path};
 
 use crate::damage::{add_log, stop_clients};
-use crate::{SECOND, assert_delivers_within, scenario, scenario_of};
+use crate::{SECOND, SEEDS, assert_delivers_within, scenario_in, scenario_of};
 
 /// Two slowest round trips through a disk, and the wait between them. A tick is far longer.
 const WITH_A_DETOUR: Duration = Duration::from_millis(22);
 const HARMS: [fn(&mut Cluster, NodeId); 3] = [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
+
+fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + std::panic::RefUnwindSafe) {
+    (0..SEEDS).for_each(|seed| scenario_in(Cluster::calm_at_level_5, seed, &script));
+}
 
 /// Delivers until one passive is being left behind. Returns the other.
 fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> NodeId {

@@ -7,7 +7,7 @@ use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
 use crate::kept_log::next_body_page;
-use crate::{PROMPT, SECOND, assert_delivers_within, needs, scenario_of};
+use crate::{PROMPT, SECOND, assert_delivers_within, needs, needs_in, scenario_of};
 
 fn await_acker(cluster: &mut Cluster, acker: NodeId) {
     assert!(cluster.run_until(20 * SECOND, |it| it.assignment().ackers == [acker]));
@@ -78,8 +78,9 @@ fn a_dropped_acker_is_waited_for_if_it_alone_has_the_mail() {
 }
 
 #[test]
-fn a_lagging_copy_remembers_what_it_was_told_is_committed() {
-    needs(
+fn at_level_5_a_lagging_copy_remembers_what_it_was_told_is_committed() {
+    needs_in(
+        Cluster::calm_at_level_5,
         Sabotage::ForgetToldCommit,
         |cluster, [active, acker, slow]| {
             stop_clients(cluster);
@@ -223,9 +224,10 @@ fn the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze() {
 }
 
 #[test]
-fn without_the_coordinator_the_third_node_knows_of_mail_that_its_copy_lacks() {
+fn at_level_5_without_the_coordinator_the_third_node_knows_of_mail_that_its_copy_lacks() {
     for front in 0..2 {
-        needs(
+        needs_in(
+            Cluster::calm_at_level_5,
             Sabotage::NoThirdParty,
             |cluster, nodes @ [active, acker, third]| {
                 stop_clients(cluster);
@@ -266,7 +268,7 @@ fn assert_waits(cluster: &mut Cluster, reason: WaitReason) {
 }
 
 #[test]
-fn a_third_node_that_crashes_too_is_waited_for_and_still_knows_of_the_mail() {
+fn at_level_5_a_third_node_that_crashes_too_is_waited_for_and_still_knows_of_the_mail() {
     let script = |cluster: &mut Cluster, nodes @ [active, acker, third]: [NodeId; 3]| {
         stop_clients(cluster);
         cluster.stop_regular_notes();
@@ -277,11 +279,15 @@ fn a_third_node_that_crashes_too_is_waited_for_and_still_knows_of_the_mail() {
         assert_waits(cluster, WaitReason::LostLog);
         bring_back(cluster, [active, acker]);
     };
-    needs(Sabotage::ThirdPartySavesNothing, script);
+    needs_in(
+        Cluster::calm_at_level_5,
+        Sabotage::ThirdPartySavesNothing,
+        script,
+    );
 }
 
 #[test]
-fn the_coordinator_knows_of_mail_that_came_while_the_third_node_was_up_but_no_acker() {
+fn at_level_5_the_coordinator_knows_of_mail_that_came_while_the_third_node_was_up_but_no_acker() {
     let script = |cluster: &mut Cluster, nodes @ [active, acker, third]: [NodeId; 3]| {
         stop_clients(cluster);
         cluster.stop_regular_notes();
@@ -294,7 +300,7 @@ fn the_coordinator_knows_of_mail_that_came_while_the_third_node_was_up_but_no_ac
         assert_waits(cluster, WaitReason::LostLog);
         bring_back(cluster, [active, acker]);
     };
-    needs(Sabotage::TellDroppedAcker, script);
+    needs_in(Cluster::calm_at_level_5, Sabotage::TellDroppedAcker, script);
 }
 
 #[test]
@@ -309,34 +315,4 @@ fn the_acker_writes_the_note_before_the_reply_of_an_active_that_cannot() {
         assert_waits(cluster, WaitReason::LostLog);
         bring_back(cluster, [active, acker]);
     });
-}
-
-/// Neither the coordinator nor an acker can be told, so the third node alone saves the position.
-fn is_loss_noticed_without_the_coordinator(is_third_back: bool) -> bool {
-    let cluster = &mut Cluster::calm(0);
-    let active = cluster.active().unwrap();
-    let [acker, third] = [1, 2].map(|it| NODES[(active.0 as usize + it) % 3]);
-    cluster.judge_by_clients_alone();
-    stop_clients(cluster);
-    cluster.stop_regular_notes();
-    cluster.kill(third);
-    await_acker(cluster, acker);
-    cluster.hang_file(third, FileKind::Log);
-    cluster.start(third);
-    cluster.run_for(SECOND);
-    cluster.stop_coordinator();
-    lose_mail_that_the_third_copy_lacks(cluster, [active, acker, third]);
-    if is_third_back {
-        cluster.start(third);
-    }
-    !cluster.run_until(10 * SECOND, |it| it.active().is_some())
-}
-
-// Known issue, expected to fail: nothing shows that the dead node was up while the coordinator was down.
-#[test]
-#[should_panic(expected = "the loss went unnoticed")]
-fn a_dead_node_that_alone_has_saved_the_position_is_waited_for() {
-    assert!(is_loss_noticed_without_the_coordinator(true));
-    let is_noticed = is_loss_noticed_without_the_coordinator(false);
-    assert!(is_noticed, "the loss went unnoticed");
 }

@@ -124,9 +124,11 @@ fn mail_and_a_switchover_need_no_quorum_and_an_operator_can_stand_in_for_one() {
         cluster.stop_coordinator();
         kill(cluster, &[other, NEW, OTHER_NEW]);
         cluster.run_for(3 * SECOND);
-        assert_mail_flows(cluster, active, SECOND);
+        // Two nodes have no third disk, so they need the coordinator's notes.
+        assert_eq!(cluster.deliver(active), None);
         cluster.reconnect_coordinator();
-        cluster.run_for(2 * SECOND);
+        cluster.run_for(SECOND);
+        assert_mail_flows(cluster, active, SECOND);
         cluster.switch_over(one);
         assert!(cluster.run_until(2 * SECOND, |it| it.active() == Some(one)));
         cluster.run_for(2 * SECOND);

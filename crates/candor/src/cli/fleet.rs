@@ -55,7 +55,8 @@ fn old_copies(node: &NodeLoad) -> Option<String> {
 
 fn row(node: &NodeLoad) -> [String; 6] {
     let up = if node.up { "up" } else { "DOWN" };
-    let draining = match (node.draining, node.copies + node.old_copies.len()) {
+    let duties = node.copies + node.old_copies.len() + node.stands_in * usize::from(node.up);
+    let draining = match (node.draining, duties) {
         (false, _) => "",
         (true, 0) => ", drained",
         (true, _) => ", draining",
@@ -107,6 +108,10 @@ impl Order {
                     say(warning);
                     None
                 }
+                (0, None) if load.up && load.stands_in > 0 => Some(format!(
+                    "Node {node} stands in for a copy of {}, until all three copies keep up.",
+                    count(load.stands_in as u64, "database")
+                )),
                 (0, kept) => kept,
                 _ => Some(format!("Copies left on node {node}: {left}. {progress}")),
             })

@@ -37,7 +37,11 @@ pub struct Assignment {
     pub earlier_timelines: Option<Box<[Epoch]>>,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
-    /// What was committed when an acker was last dropped. A failover no longer waits for that copy,
+    /// The nodes that may have saved log in a passive's place (I6). It is `None` until an active has
+    /// run at format level 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_ins: Option<Box<[NodeId]>>,
+    /// What was committed when an acker or a stand-in was last dropped. A failover no longer waits for it,
     /// unless the others have lost some of this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_at_drop: Option<NotedCommit>,
@@ -102,6 +106,7 @@ impl Assignment {
             timeline: None,
             earlier_timelines: None,
             ackers: copies[1..].to_vec(),
+            stand_ins: None,
             commit_at_drop: None,
             skips: 0,
             members: BTreeMap::new(),

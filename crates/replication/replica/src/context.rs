@@ -1,6 +1,7 @@
 //! What a copy is and knows, whatever role it has.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,8 +24,8 @@ use crate::space::Footprint;
 use crate::standing::Standing;
 use crate::vouch::Quorum;
 use crate::{
-    Action, DataFolderId, Health, InstanceId, Message, NoRoom, NodeId, NotedCommit, Notice,
-    Placement, Room, SpaceGauge, Suspicion,
+    Action, DataFolderId, Health, InstanceId, Message, NoRoom, NodeId, NodeInfo, NotedCommit,
+    Notice, Placement, Room, SpaceGauge, Suspicion,
 };
 
 /// How many committed epochs a standing lists. A copy that is further behind cannot be a candidate.
@@ -75,6 +76,10 @@ pub(crate) struct Context {
     pub cannot_keep_last_source: bool,
     pub now: Duration,
     pub up: BTreeSet<NodeId>,
+    /// All of the cluster's.
+    pub nodes: Arc<[NodeInfo]>,
+    /// The cluster's format level, as far as the node knows it.
+    pub level: u64,
     pub actions: VecDeque<Action>,
     /// No epoch below this is obeyed, and this one only from the instance named. It is taken from the
     /// coordinator at start, never from the disk alone (I7).
@@ -151,6 +156,8 @@ impl Context {
             quorum: Quorum::default(),
             now: Duration::ZERO,
             up: BTreeSet::new(),
+            nodes: Arc::new([]),
+            level: 0,
             actions: VecDeque::new(),
             trusted: Sabotage::TrustRestartedDisk.is_on(),
             told_commit: NotedCommit::default(),

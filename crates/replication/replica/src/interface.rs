@@ -77,6 +77,11 @@ pub enum Input {
     SetAside(ReadId, SetAsidePages),
     /// The answer to an `Action::AskForConfirmed`.
     Confirmed(Epoch, crate::Confirmed),
+    /// All of the cluster's. A new replica must get this before it hears from the coordinator.
+    Nodes(std::sync::Arc<[crate::NodeInfo]>),
+    StandIn(NodeId, crate::FromStandIn),
+    /// The answer to an `Action::Note`, with whether the coordinator has the note.
+    Noted(NodeId, crate::NotedCommit, bool),
 }
 
 /// What [`candor_store::SetAsideCopy::find`] gave, for each copy of the database that the node has set aside.
@@ -88,6 +93,10 @@ pub struct SetAsidePages {
 }
 
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an action is carried out at once"
+)]
 pub enum Action {
     Io(IoId, Request),
     Send(NodeId, Message),
@@ -100,6 +109,11 @@ pub enum Action {
     FetchSetAside(ReadId, Box<WantedPages>),
     /// It must get an `Input::Confirmed` with that epoch within a few seconds.
     AskForConfirmed(Epoch),
+    /// For that node's [`crate::StandIn`]. It may be this node, and the request may be lost.
+    AskStandIn(NodeId, crate::ToStandIn),
+    /// That node, which may be this one, is to note the position in the coordinator. It must get an
+    /// `Input::Noted` within a few seconds.
+    Note(NodeId, crate::NotedCommit),
     /// An interrupted job is worth running again.
     Ready(JobId),
     /// `None` if the copy could not do it.

@@ -26,6 +26,7 @@ mod repair;
 mod replica;
 mod roles;
 mod space;
+mod stand_in;
 mod standing;
 mod status;
 mod succession;
@@ -34,9 +35,11 @@ mod witnesses;
 
 /// The decisions of a failover, as pure functions, so that a model checker can search with them.
 pub mod decisions {
-    pub use crate::failover::{Heard, Permit, claim, judge, outdates, outranks};
+    pub use crate::failover::{Evidence, Fenced, Heard, Holdings, Permit};
+    pub use crate::failover::{claim, judge_copies, outdates, outranks};
+    pub use crate::stand_in::Holding;
     pub use crate::standing::{Standing, common_end};
-    pub use crate::vouch::{Tally, judge_with_votes};
+    pub use crate::vouch::Tally;
 }
 
 pub use assignment::{Assignment, NodeId};
@@ -58,6 +61,8 @@ pub use repair::{
 };
 pub use replica::{Holders, Replica};
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
+pub use stand_in::{FromStandIn, Handled, NodeInfo, StandIn, StandInFiles, ToStandIn};
+pub use stand_in::{STAND_IN_FILE_BYTES, THREE_DISK_LEVEL};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
 pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, Voters, Watched};
 pub use witnesses::Witnesses;

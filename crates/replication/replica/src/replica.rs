@@ -1,6 +1,7 @@
 mod export;
 mod messages;
 mod notes;
+mod securing;
 mod status;
 
 pub use notes::Holders;
@@ -123,6 +124,16 @@ impl Replica {
             Input::CoordinatorBack => {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
+                if let Role::Active(active) = &mut self.role {
+                    active.coordinator_is_back();
+                }
+            }
+            Input::Nodes(nodes) => cx.nodes = nodes,
+            Input::StandIn(node, answer) => self.role.hear_stand_in(cx, node, answer.0),
+            Input::Noted(writer, commit, is_saved) => {
+                if let Role::Active(active) = &mut self.role {
+                    active.noted(cx, writer, commit, is_saved);
+                }
             }
             Input::Archived(id, images, searched) => {
                 (self.repair.fetcher).archive_answered(cx, id, images, searched)

@@ -16,6 +16,7 @@ use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
 use crate::invariant::invariant;
 use crate::passive::Passive;
+use crate::stand_in;
 use crate::standing::Standing;
 use crate::{Assignment, Force, InstanceId, Message, NodeId, Notice};
 
@@ -201,6 +202,15 @@ impl Role {
             }
             Self::Active(active) => active.greet(node),
             _ => {}
+        }
+    }
+
+    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, answer: stand_in::Answer) {
+        match self {
+            Self::Leaderless(canvass) => canvass.hear_stand_in(cx, node, answer),
+            Self::Candidate(candidate) => candidate.hear_stand_in(cx, node, answer),
+            Self::Active(active) => active.hear_stand_in(cx, node, answer),
+            Self::Passive(_) => {}
         }
     }
 

@@ -43,6 +43,9 @@ pub struct NodeLoad {
     /// As in the status.
     #[serde(default)]
     pub old_copies: Vec<DatabaseId>,
+    /// For how many databases it is a stand-in.
+    #[serde(default)]
+    pub stands_in: usize,
     pub actives: usize,
     /// The databases that are active here when all is well.
     pub preferred: usize,
@@ -94,6 +97,7 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
         up: node.is_up(),
         draining: node.is_draining,
         copies: 0,
+        stands_in: host.databases_with_stand_in(node.id).len(),
         old_copies: old_copies.get(&node.id).cloned().unwrap_or_default(),
         actives: 0,
         preferred: 0,

@@ -1,6 +1,7 @@
 //! Removes a node. That is confirmed only once nothing that the node has opens any other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::Json;
@@ -20,6 +21,9 @@ use super::error::parse_body;
 use super::old_copies::databases_that_may_have_left;
 use super::routes::{Holder, Role};
 use super::{Admin, ApiError, Shared};
+
+const STAND_IN_TIMEOUT: Duration = Duration::from_secs(2);
+const STAND_IN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A wiped or restored coordinator does not know where the copies are, until an active says so.
 fn placed_record(host: &Host, database: DatabaseId, generation: u64) -> Option<Assignment> {
@@ -146,6 +150,18 @@ async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiE
     }))
 }
 
+/// A database that still names the node as a stand-in, once its active has had time to hear of a drain.
+async fn lasting_stand_in(host: &Host, node: NodeId) -> Option<DatabaseId> {
+    let named_by = || host.databases_with_stand_in(node).first().copied();
+    let is_replaced = async {
+        while named_by().is_some() {
+            tokio::time::sleep(STAND_IN_POLL_INTERVAL).await;
+        }
+    };
+    _ = tokio::time::timeout(STAND_IN_TIMEOUT, is_replaced).await;
+    named_by()
+}
+
 /// Only a node without copies can go. Its process stops once it hears of this.
 pub(super) async fn remove(
     State(admin): Shared,
@@ -163,6 +179,12 @@ pub(super) async fn remove(
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
+        true if let Some(database) = lasting_stand_in(host, node).await => {
+            Some(Need::LastSource(format!(
+                "node {node} is a stand-in of database {database}, and may have its newest mail. \
+                 Drain it, and bring all three copies of that database back"
+            )))
+        }
         true => match admin.readings.need_of(host, node).await {
             Some(why) => Some(Need::LastSource(why)),
             None => need_of_disks(&admin, node).await?.filter(|need| {

@@ -30,7 +30,9 @@ impl Host {
     pub(crate) fn gather_confirmed(&self, copy: Arc<HostedCopy>, generation: u64, claimed: Epoch) {
         let host = self.clone();
         self.0.runtime.spawn(async move {
-            let ask = |&node: &NodeId| host.confirmed_by(node, copy.id, claimed);
+            let asks_for_saved = copy.inspect(|it| it.replica().asks_for_saved_commits());
+            let saved_before = (asks_for_saved != Ok(false)).then_some(claimed);
+            let ask = |&node: &NodeId| host.confirmed_by(node, copy.id, saved_before);
             let archived = async {
                 match copy.inspect(|it| it.replica().may_be_left_behind()) {
                     Ok(true) => host.archived_end(copy.id).await,
@@ -56,13 +58,18 @@ impl Host {
         });
     }
 
-    async fn confirmed_by(&self, node: NodeId, database: DatabaseId, claimed: Epoch) -> Answer {
+    /// With `saved_before`, it also asks what the node saved at format level 5, before that epoch.
+    async fn confirmed_by(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        saved_before: Option<Epoch>,
+    ) -> Answer {
         let saved = async {
-            let question = || Question::SavedCommit(database, claimed);
-            match self.nodes_save_commits() {
-                true => self.ask_for_commit(node, question).await,
-                false => Some(Lsn::NEVER),
-            }
+            let Some(claimed) = saved_before else {
+                return Some(Lsn::NEVER);
+            };
+            (self.ask_for_commit(node, || Question::SavedCommit(database, claimed))).await
         };
         let in_memory = self.ask_for_commit(node, || Question::Confirmed(database));
         let (in_memory, saved) = tokio::join!(in_memory, saved);

@@ -15,17 +15,17 @@ use candor_mail::{Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Watched, Witness};
 use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::disk::Backlog;
+use crate::level_five::HeldReplies;
 use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
 use crate::push::{Interests, Recipient, Word};
 use crate::volume::Volume;
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
-use askers::HeldReplies;
 
 /// The runtime's timers are no finer.
 const ALARM_SLACK: Duration = Duration::from_millis(1);
@@ -62,8 +62,7 @@ struct Open {
     /// The disk on which it was opened. Its requests must reach no other.
     volume: Arc<Volume>,
     askers: FxHashMap<u64, Asker>,
-    /// The tickets of changes that a client can see, whose replies wait for a third party.
-    changes: FxHashSet<u64>,
+    held: HeldReplies,
     next_ticket: u64,
     is_ticking: bool,
     /// The one that is being waited for.
@@ -132,7 +131,7 @@ impl HostedCopy {
             database,
             volume,
             askers: FxHashMap::default(),
-            changes: FxHashSet::default(),
+            held: HeldReplies::default(),
             next_ticket: 0,
             is_ticking: false,
             alarm: None,
@@ -245,7 +244,6 @@ impl HostedCopy {
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
             open.database.set_time(host.time_for_records());
-            let mut held = HeldReplies::default();
             while let Some(output) = open.database.poll(now) {
                 let (ticket, response) = match output {
                     Output::Reply(Ticket(ticket), result) => (
@@ -289,9 +287,10 @@ impl HostedCopy {
                         continue;
                     }
                 };
-                open.answer(ticket, response, &mut outgoing, &mut held);
+                open.answer(ticket, response, &mut outgoing);
             }
-            held.send_once_noted(host, self.id, open.database.replica());
+            open.held
+                .send_once_noted(host, self.id, open.database.replica());
             host.note_commits(self.id, open.database.replica().store(), now.monotonic);
             self.notice_changes(host, open);
         }
@@ -382,6 +381,15 @@ impl HostedCopy {
             Action::FetchSetAside(id, it) => host.fetch_set_aside(self.clone(), generation, id, it),
             Action::AskForConfirmed(epoch) => {
                 host.gather_confirmed(self.clone(), generation, epoch)
+            }
+            Action::AskStandIn(node, request) => host.ask_stand_in(node, self.id, request),
+            Action::Note(writer, commit) => {
+                let (copy, to) = handles();
+                host.0.runtime.spawn(async move {
+                    let is_saved = to.note_through(writer, copy.id, commit).await;
+                    let input = Input::Noted(writer, commit, is_saved);
+                    copy.post(to, Work::Result(generation, input));
+                });
             }
             Action::SampleSpace => volume.space_is_due.notify_one(),
             Action::Incident(incident) => {

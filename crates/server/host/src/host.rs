@@ -109,6 +109,9 @@ pub(crate) struct Shared {
     pub copies: Copies,
     pub placements: Placements,
     pub memory: vouching::Memory,
+    pub stand_ins: crate::stand_in::StandIns,
+    pub commit_notes: crate::commit_notes::CommitNotes,
+    pub level_five: crate::level_five::LevelFive,
     pub routes: crate::per_database::PerDatabase<SharedRoute>,
     /// Random, and part of each call's id.
     run: u64,
@@ -185,6 +188,9 @@ impl Host {
             roster: settings.roster,
             copies: Copies::default(),
             memory: Default::default(),
+            stand_ins: crate::stand_in::StandIns::new(&settings.data_folder),
+            commit_notes: Default::default(),
+            level_five: Default::default(),
             placements: Placements::new(&settings.data_folder),
             routes: Default::default(),
             run,
@@ -230,6 +236,8 @@ impl Host {
             settings.retire_disk_after,
         ));
         tokio::spawn(background::note_commits(host.clone()));
+        tokio::spawn(crate::commit_notes::keep_writing(host.clone()));
+        tokio::spawn(crate::stand_in::keep_up(host.clone()));
         tokio::spawn(members::ask_about_removals(host.clone()));
         tokio::spawn(node_numbers::keep_census(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));

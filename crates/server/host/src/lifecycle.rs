@@ -103,6 +103,7 @@ async fn keep_opening(
                 // So that its very first report says whether the disk keeps lying.
                 replica.handle(host.now().monotonic, Input::Patrol);
                 replica.handle(host.now().monotonic, Input::Voters(host.voters()));
+                replica.handle(host.now().monotonic, Input::Nodes(host.node_infos()));
                 let database = Database::new(replica)
                     .with_shares(host.0.shares.clone())
                     .with_return_space(host.0.return_space)
@@ -111,7 +112,11 @@ async fn keep_opening(
                     .with_cluster_level(host.0.level.value.clone());
                 copy.open(&host, database, volume.clone());
                 // They may have changed while it had no way to hear of that.
-                copy.drive(&host, [Work::Input(Input::Voters(host.voters()))]);
+                let news = [
+                    Input::Voters(host.voters()),
+                    Input::Nodes(host.node_infos()),
+                ];
+                copy.drive(&host, news.map(Work::Input));
                 serve(&host, &copy, &volume, &mut saved, opened_in).await;
                 retry = FIRST_RETRY;
             }

@@ -287,6 +287,13 @@ impl LinkHandler for Host {
                 Ok(Frame::NotRestored(database, word)) => {
                     Some((database, Work::Input(Input::NotRestored(word))))
                 }
+                Ok(Frame::ToStandIn(database, request)) => {
+                    self.take_as_stand_in(database, Some((node, request)));
+                    None
+                }
+                Ok(Frame::FromStandIn(database, answer)) => {
+                    Some((database, Work::Input(Input::StandIn(node, answer))))
+                }
                 Ok(Frame::Polls(polls)) => {
                     self.take_polls(node, polls);
                     None

@@ -51,6 +51,9 @@ pub(crate) enum Frame {
         node: NodeId,
         by: NodeId,
     },
+    /// From level 6 on, as is the next.
+    ToStandIn(DatabaseId, candor_replica::ToStandIn),
+    FromStandIn(DatabaseId, candor_replica::FromStandIn),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,12 +93,12 @@ pub(crate) enum Question {
     Disk(crate::DiskNumber, crate::DiskOrder),
     /// From level 4 on.
     Admin(Bytes),
-    /// From level 5 on: commits that the asker is about to confirm. They are synced before the answer.
+    /// At level 5: commits that the asker is about to confirm. They are synced before the answer.
     Remember(BTreeMap<DatabaseId, Lsn>),
     /// From level 5 on: the highest of those from before the epoch that the asker has claimed.
     SavedCommit(DatabaseId, Epoch),
     /// From level 5 on: commits to note in the coordinator, which the asker cannot reach.
-    Note(BTreeMap<DatabaseId, crate::vouching::Commit>),
+    Note(BTreeMap<DatabaseId, crate::commit_notes::Commit>),
     /// From level 5 on: a question for a node that the asker cannot reach.
     Pass(NodeId, crate::peers::detours::Passed),
     /// From level 5 on: the coordinator's record, read just now by a node that can write it.
@@ -138,6 +141,8 @@ impl Frame {
             Self::Replica(..)
             | Self::Missing { .. }
             | Self::Health(_)
+            | Self::ToStandIn(..)
+            | Self::FromStandIn(..)
             | Self::Polls(_)
             | Self::Votes(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
@@ -163,6 +168,9 @@ impl Frame {
         match self {
             Self::Replica(_, message) => {
                 (message.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
+            }
+            Self::ToStandIn(_, request) => {
+                (request.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
             }
             Self::Ask(_, Question::Call(_, call, ..)) => match &mut call.request.operation {
                 Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),

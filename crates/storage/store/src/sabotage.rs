@@ -75,6 +75,14 @@ pub enum Sabotage {
     ThirdPartySavesNothing,
     /// A dropped acker's node will do as the third party, though no activation waits for it.
     TellDroppedAcker,
+    /// A stand-in says that it has saved records, and writes nothing.
+    StandInSavesNothing,
+    /// An activation takes no log from the stand-ins.
+    IgnoreStandIns,
+    /// An activation does not wait for a stand-in that is down.
+    SkipSilentStandIn,
+    /// Mail goes on with two disks and no note, however many nodes the cluster has.
+    TwoDisksWillDo,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.

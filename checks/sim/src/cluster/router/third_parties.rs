@@ -1,4 +1,4 @@
-//! Replies that wait until a third party has saved their commit's position, as in `host::vouching::noting`,
+//! Replies that wait until a third party has saved their commit's position, as in `host::level_five`,
 //! and the activations that ask for those.
 
 use std::time::Duration;
@@ -69,6 +69,7 @@ impl Cluster {
         result: Result<Reply, Refusal>,
     ) {
         let must_tell = attempt.is_visible_change
+            && !self.replica(node).secures_replies()
             && self.tells_third_parties()
             && !Sabotage::NoThirdParty.is_on();
         let reply = match result {

@@ -44,7 +44,10 @@ impl Database {
             "jobs await commits or checkpoints that are to come, in the log's order",
         );
 
-        let committing = self.awaiting_commit.iter().map(|&(_, id)| id);
+        let committing = self.awaiting_commit.iter();
+        let committing = committing
+            .chain(&self.awaiting_third_party)
+            .map(|&(_, id)| id);
         let answering = committing.chain(self.awaiting_proof.values().flatten().copied());
         let parked = (self.awaiting_memory.keys().chain(&self.awaiting_quarantine)).copied();
         check(

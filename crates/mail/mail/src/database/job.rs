@@ -28,6 +28,8 @@ pub(super) struct Job {
     pub reported: Option<(Duration, Position)>,
     /// How far its mailbox had got when it arrived.
     pub found: Position,
+    /// Where the log ended after its last step. Its answer rests on no later record.
+    pub log_end: Position,
     pub share: Share,
     pub proof: Option<Proof>,
     pub arrived: Duration,
@@ -74,6 +76,7 @@ impl Job {
             has_lost_sender: false,
             reported: None,
             found,
+            log_end: Position(0),
             share: Share::ToAsk,
             proof,
             arrived: now,
@@ -90,6 +93,12 @@ impl Job {
             Stage::Answered(result) => Some(result),
             _ => None,
         }
+    }
+
+    /// Whether its answer tells a client that a change is saved. A piece of an upload is not, yet.
+    pub fn confirms_change(&self) -> bool {
+        matches!(self.answer(), Some(Ok(_)))
+            && matches!(&self.call.request.operation, Operation::Change(it) if !it.is_about_upload())
     }
 
     pub fn is_resuming(&self) -> bool {

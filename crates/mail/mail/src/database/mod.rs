@@ -1,5 +1,5 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
-//! is committed, anything else until this copy is proven to be still the active.
+//! is committed and secured, anything else until this copy is proven to be still the active.
 
 mod converter;
 mod eraser;
@@ -89,6 +89,8 @@ pub struct Database {
     ready: VecDeque<JobId>,
     awaiting_memory: BTreeMap<JobId, AccountKey>,
     awaiting_commit: VecDeque<(Position, JobId)>,
+    /// Changes that are committed, and whose replies wait for a third disk or a note (I6).
+    awaiting_third_party: BTreeSet<(Position, JobId)>,
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
@@ -126,6 +128,7 @@ impl Database {
             ready: VecDeque::new(),
             awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
+            awaiting_third_party: BTreeSet::new(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             unproven: BTreeMap::new(),
@@ -206,6 +209,9 @@ impl Database {
         if matches!(input, Input::Patrol) {
             self.replica.set_wall_clock(now.unix_seconds);
             self.patrol_upkeep();
+        }
+        if let Some(level) = &self.cluster_level {
+            self.replica.set_level(level.load(Ordering::Relaxed));
         }
         self.replica.handle(now.monotonic, input);
         self.follow_role();
@@ -300,6 +306,7 @@ impl Database {
         self.shares.restart();
         self.slots.restart();
         self.awaiting_commit.clear();
+        self.awaiting_third_party.clear();
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
@@ -357,6 +364,7 @@ impl Database {
                 job.reply_bytes,
             );
             self.leave_queues(id, job.call.request.account.key());
+            self.awaiting_third_party.remove(&(job.log_end, id));
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
             let is_attended = !self.unattended.remove(&id);
@@ -375,6 +383,12 @@ impl Database {
         self.claims.forget_up_to(applied);
         let saved = applied.min(self.replica.store().saved_twice());
         while let Some((_, id)) = self.awaiting_commit.pop_front_if(|(end, _)| *end <= saved) {
+            self.ready.push_back(id);
+        }
+        while let Some(&(end, id)) = self.awaiting_third_party.first()
+            && end <= self.replica.secured()
+        {
+            self.awaiting_third_party.pop_first();
             self.ready.push_back(id);
         }
         while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {

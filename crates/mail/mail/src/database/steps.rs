@@ -379,6 +379,7 @@ impl Database {
     fn schedule(&mut self, attempt: &Attempt) {
         let (end, job) = (self.log_end(), job!(self, attempt));
         let since = std::mem::replace(&mut job.progressed, attempt.now);
+        job.log_end = end;
         let uncommitted = end - self.replica.store().applied().position;
         let goes_on = job.is_resuming()
             && end > attempt.start
@@ -395,6 +396,10 @@ impl Database {
         };
         if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
             return self.awaiting_proof.entry(proof).or_default().push(id);
+        }
+        if job.confirms_change() && !self.replica.secure(job.log_end) {
+            self.awaiting_third_party.insert((job.log_end, id));
+            return;
         }
         if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
             self.finish(id, *result);

@@ -434,6 +434,16 @@ impl Trio {
             Output::Action(Action::AskForConfirmed(epoch)) => {
                 (node, Input::Confirmed(epoch, Default::default()))
             }
+            Output::Action(Action::Note(writer, commit)) => {
+                (node, Input::Noted(writer, commit, true))
+            }
+            // No disk forgets here, so a stand-in need not keep its files from one request to the next.
+            Output::Action(Action::AskStandIn(to, request)) => {
+                let identity = self.copies[&node].replica().store().config().identity;
+                let mut stand_in = candor_replica::StandIn::new(Arc::default(), identity, u64::MAX);
+                let answers = stand_in.handle(vec![(node, request)]).answers.into_iter();
+                return (self.inputs).extend(answers.map(|(_, it)| (node, Input::StandIn(to, it))));
+            }
             Output::Action(_) | Output::Renewed(..) => return,
         };
         self.inputs.push_back(input);

@@ -204,7 +204,8 @@ impl Active {
             return cx.coordinator.propose(self.assignment.successor());
         }
         let Some(mut ackers) = self.wanted_ackers(cx) else {
-            return match (self.next_waiver(cx)).or_else(|| self.next_move_step(cx)) {
+            let next = (self.next_waiver(cx)).or_else(|| self.next_move_step(cx));
+            return match next.or_else(|| self.next_stand_ins(cx)) {
                 Some(next) => cx.coordinator.propose(next),
                 None => self.record_preference(cx),
             };
@@ -239,6 +240,7 @@ impl Active {
         if removes && next.ackers != *listed && !Sabotage::DropAckerWithoutCommit.is_on() {
             next.commit_at_drop = Some(NotedCommit::of(&cx.store, 0));
         }
+        self.name_stand_ins(cx, &mut next);
         // An acker that merely stays keeps its entry: the instance that follows for it now may be
         // another, and still lack what the listed one acknowledged.
         for (&node, feed) in &self.feeds {

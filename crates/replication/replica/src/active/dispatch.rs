@@ -2,8 +2,9 @@
 //!
 //! A log write costs much the same however little it holds. So the records that come while a group
 //! is uncommitted wait for it, and leave as the next. A lone client never waits, nor does a probe.
-//! And since one acker is enough, only the one that is ahead is served at once. The other is the
-//! *standby*, and gets larger batches.
+//! Both passives get each group at once. One acker's echo is enough for a probe, so only the one that
+//! is ahead gets those at once. The other is the *standby*. At format level 5 it gets its log in
+//! larger batches too.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::NodeId;
 use crate::message::Ack;
 
 /// An answer that takes this long is late. Then nothing waits for it, and the standby is asked too.
-const ACK_LATE_AFTER: Duration = Duration::from_millis(5);
+pub(super) const ACK_LATE_AFTER: Duration = Duration::from_millis(5);
 /// This much log is worth a write of its own.
 pub(super) const GROUP_BYTES: u64 = 256 << 10;
 
@@ -58,6 +59,13 @@ pub(super) struct Progress {
     pub on_acker: Position,
     /// The highest probe that such a passive has echoed.
     pub proven: u64,
+}
+
+impl Progress {
+    /// How far the log is on this disk and an acker's.
+    pub fn paired(self) -> Position {
+        self.on_acker.min(self.durable)
+    }
 }
 
 #[derive(Default)]

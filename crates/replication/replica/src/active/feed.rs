@@ -317,6 +317,10 @@ impl Feed {
             if stream.told.is_some_and(|told| told.commit != news.commit))
     }
 
+    pub fn lacks_records(&self, news: News) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream) if stream.next < news.released)
+    }
+
     /// Whether there are records or a probe that it has not been sent.
     pub fn lacks_news(&self, news: News) -> bool {
         matches!(&self.stage, Stage::Streaming(stream)

@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use candor_store::Position;
 
+use super::Active;
+use super::feed::{Feed, GATHER_FOR};
+use crate::context::Context;
+use crate::{NodeId, PassiveStatus};
+
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 const MAX_SAMPLES: usize = 512;
 
@@ -48,5 +53,37 @@ impl LagClock {
         }
         let after = self.samples.partition_point(|&(from, _)| from <= position);
         now.saturating_sub(self.samples[after.saturating_sub(1)].1)
+    }
+}
+
+impl Active {
+    /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.
+    /// A suspect's lag is its own doing, and must not slow down this node's repairs.
+    pub fn lag(&self, cx: &Context) -> Duration {
+        let keeping_up = self.feeds.iter().filter(|(_, feed)| feed.keeps_up(cx));
+        let keeping_up = keeping_up.filter(|&(&node, _)| !cx.suspects(node));
+        let lags = keeping_up.filter_map(|(&node, feed)| {
+            let lag = self.lag.lag(feed.durable()?, cx.now);
+            Some(match self.dispatch.is_standby(node) {
+                true => lag.saturating_sub(GATHER_FOR),
+                false => lag,
+            })
+        });
+        lags.max().unwrap_or_default()
+    }
+
+    pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {
+        let status = |(&node, feed): (&NodeId, &Feed)| {
+            let durable = feed.durable()?;
+            Some(PassiveStatus {
+                node,
+                lag_bytes: cx.store.end().position - durable,
+                lag: self.lag.lag(durable, cx.now),
+                is_acker: feed.keeps_up(cx)
+                    && feed.is_listed_in(&self.assignment)
+                    && (cx.coordinator.proposal()).is_none_or(|it| feed.is_listed_in(it)),
+            })
+        };
+        self.feeds.iter().filter_map(status).collect()
     }
 }

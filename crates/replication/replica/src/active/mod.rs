@@ -10,6 +10,7 @@ mod room;
 mod soundness;
 mod stopping;
 mod successor;
+mod third_disk;
 mod waiting;
 mod watch;
 
@@ -23,10 +24,11 @@ use ackers::Ackers;
 use dispatch::{Dispatch, Progress};
 use diverged::Divergence;
 pub(crate) use feed::WINDOW_BYTES;
-use feed::{Feed, GATHER_FOR, News};
+use feed::{Feed, News};
 use lag::LagClock;
 pub(crate) use moving::FINISH_PROBE_LIFETIME;
 use moving::Mover;
+use third_disk::ThirdDisk;
 use watch::WatchProbe;
 
 use crate::context::Context;
@@ -35,7 +37,7 @@ use crate::invariant::invariant;
 use crate::message::Witness;
 use crate::space::is_ample;
 use crate::standing::common_end;
-use crate::{Assignment, Message, NodeId, PassiveStatus, Proof};
+use crate::{Assignment, Message, NodeId, Proof};
 
 /// The first ackers become trusted a round trip after publishing. They are not dropped meanwhile.
 const SETTLING_IN: Duration = Duration::from_secs(1);
@@ -52,6 +54,7 @@ pub(crate) struct Active {
     began: Duration,
     feeds: BTreeMap<NodeId, Feed>,
     ackers: Ackers,
+    third: ThirdDisk,
     /// The passives that are not fed, because their committed log differs from this one.
     divergences: BTreeMap<NodeId, Divergence>,
     mover: Mover,
@@ -91,6 +94,7 @@ impl Active {
             is_vouched_for: true,
             began: cx.now,
             ackers: Ackers::default(),
+            third: ThirdDisk::new(cx.store.committed()),
             divergences: BTreeMap::new(),
             mover: Mover::default(),
             watch_probe: None,
@@ -296,18 +300,18 @@ impl Active {
         cx.since(progressed) >= cx.activation_timeout(waits)
     }
 
-    /// I6: synced here, and on a passive that counts.
+    /// I6: synced here, on a passive that counts, and on a third disk if one is in reach.
     fn commit(&mut self, cx: &mut Context) {
+        self.third.alarm = None;
         if cx.has_stopped() {
             return;
         }
         let progress = self.progress(cx);
         self.proven = progress.proven;
-        let mut on_acker = progress.on_acker;
-        if Sabotage::AckBeforePassive.is_on() && self.is_published() {
-            on_acker = cx.store.durable();
+        match Sabotage::AckBeforePassive.is_on() && self.is_published() {
+            true => cx.store.commit(progress.durable),
+            false => self.commit_with_third_disk(cx, progress.paired()),
         }
-        cx.store.commit(on_acker.min(cx.store.durable()));
     }
 
     fn progress(&self, cx: &Context) -> Progress {
@@ -349,8 +353,10 @@ impl Active {
         cx.store.write_log_through(self.dispatch.released());
         let news = self.news(cx);
         let mut holds_back = news.released < progress.end;
+        let needs_both = self.needs_three_disks(cx);
         for (&node, feed) in &mut self.feeds {
-            let may_gather = !is_urgent && self.dispatch.is_standby(node);
+            let is_needed_now = is_urgent || (needs_both && feed.lacks_records(news));
+            let may_gather = !is_needed_now && self.dispatch.is_standby(node);
             let news = News {
                 sound_through: soundness.of_all_but(node),
                 ..news
@@ -358,9 +364,13 @@ impl Active {
             feed.advance(cx, self.assignment.epoch, news, may_gather);
             holds_back |= may_gather && feed.lacks_news(news);
         }
-        self.alarm = (self.dispatch.deadline(progress, cx.now)).filter(|_| holds_back);
+        self.ship_to_stand_ins(cx);
+        let alarm = (self.dispatch.deadline(progress, cx.now)).filter(|_| holds_back);
+        let third_alarm = self.third.alarm.filter(|_| needs_both);
+        self.alarm = alarm.into_iter().chain(third_alarm).min();
         let everywhere = self.news(cx).everywhere;
-        cx.store.keep_in_memory_from(everywhere);
+        cx.store
+            .keep_in_memory_from(everywhere.min(self.unsecured_from(cx)));
     }
 
     /// Call it while mail waits for a passive to report better health. A passive reports each change
@@ -413,35 +423,6 @@ impl Active {
         self.is_published()
             && cx.since(self.began) >= SETTLING_IN
             && self.feeds.values().all(|feed| feed.is_settled(cx, news))
-    }
-
-    /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.
-    /// A suspect's lag is its own doing, and must not slow down this node's repairs.
-    pub fn lag(&self, cx: &Context) -> Duration {
-        let keeping_up = self.feeds.iter().filter(|(_, feed)| feed.keeps_up(cx));
-        let keeping_up = keeping_up.filter(|&(&node, _)| !cx.suspects(node));
-        let lags = keeping_up.filter_map(|(&node, feed)| {
-            let lag = self.lag.lag(feed.durable()?, cx.now);
-            Some(match self.dispatch.is_standby(node) {
-                true => lag.saturating_sub(GATHER_FOR),
-                false => lag,
-            })
-        });
-        lags.max().unwrap_or_default()
-    }
-
-    pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {
-        let status = |(&node, feed): (&NodeId, &Feed)| {
-            let durable = feed.durable()?;
-            Some(PassiveStatus {
-                node,
-                lag_bytes: cx.store.end().position - durable,
-                lag: self.lag.lag(durable, cx.now),
-                is_acker: feed.keeps_up(cx)
-                    && feed.is_listed_in(&self.assignment)
-                    && (cx.coordinator.proposal()).is_none_or(|it| feed.is_listed_in(it)),
-            })
-        };
-        self.feeds.iter().filter_map(status).collect()
+            && self.is_third_disk_settled(cx)
     }
 }

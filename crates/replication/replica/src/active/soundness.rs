@@ -47,6 +47,7 @@ impl Active {
     /// not heard that the other has the last records too, which it must know to zero them.
     pub fn patrol(&mut self, cx: &mut Context) {
         self.patrol_move(cx);
+        self.review_stand_ins_soon();
         if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound))
             || cx.store.has_newly_old_log()
         {

@@ -3,40 +3,50 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use candor_store::{Epoch, LogError, Position, Record, Run};
+use candor_store::{Epoch, LogError, Lsn, Position, Record, Run};
 
 use super::confirmations::Confirmations;
-use super::{Heard, Permit, WaitReason, Waiting, rule};
+use super::stand_ins::Inquiry;
+use super::{Evidence, Fenced, Heard, Permit, WaitReason, Waiting, rule};
 use crate::context::{Context, Reader};
 use crate::invariant::invariant;
+use crate::stand_in::{Answer, Request};
 use crate::standing::{Standing, common_end, end_of};
-use crate::vouch::judge_with_votes;
-use crate::{Assignment, Confirmed, Message, NodeId};
+use crate::{Assignment, Confirmed, Message, NodeId, Seen};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long the third copy gets to answer, when the rule rests on two restarted disks.
 const GRACE: Duration = Duration::from_secs(2);
 /// How long a well copy gets to answer, when only sick ones have.
 const WELL_COPY_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a node that is up gets to say what it holds, if the record does not name it as a stand-in.
+const UNNAMED_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Candidate {
     pub claim: Assignment,
     pub heard: Heard,
+    stand_ins: Inquiry,
     began: Duration,
     progressed: Duration,
     fenced_at: Option<Duration>,
     fetching: Option<Fetch>,
     fetched: VecDeque<Record>,
-    /// Copies that said they cannot produce the record at a position.
-    lacking: BTreeSet<(NodeId, Position)>,
+    /// Sources that said they cannot produce the record at a position.
+    lacking: BTreeSet<(Source, Position)>,
     /// Records that no copy could produce. Islands end there, whatever they claim.
     dead_ends: Vec<(Epoch, Position)>,
     confirmations: Confirmations,
     pub waiting: Option<Waiting>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    StandIn(NodeId),
+    Copy(NodeId),
+}
+
 struct Fetch {
-    source: NodeId,
+    source: Source,
     from: Position,
     /// The chain that the records must lie on.
     chain: Vec<Run>,
@@ -57,6 +67,7 @@ impl Candidate {
         Self {
             claim,
             heard: Heard::new(),
+            stand_ins: Inquiry::default(),
             began: cx.now,
             progressed: cx.now,
             fenced_at: None,
@@ -97,7 +108,27 @@ impl Candidate {
         }
     }
 
-    pub fn fetched(&mut self, source: NodeId, from: Position, records: Vec<Record>) {
+    pub fn hear_stand_in(&mut self, cx: &Context, node: NodeId, answer: Answer) {
+        match answer {
+            Answer::Holds { asker, holding } if asker == (self.claim.epoch, cx.instance) => {
+                self.stand_ins.holdings.entry(node).or_insert(holding);
+            }
+            Answer::Log { from, records } => {
+                // It may hold log of a fork that used the same epoch.
+                let mut end = cx.store.end();
+                let follows = |it: &Record| it.follows(&std::mem::replace(&mut end, it.end()));
+                let records = cx.parse(records).take_while(follows).collect();
+                self.take_records(Source::StandIn(node), from, records);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn fetched(&mut self, copy: NodeId, from: Position, records: Vec<Record>) {
+        self.take_records(Source::Copy(copy), from, records);
+    }
+
+    fn take_records(&mut self, source: Source, from: Position, records: Vec<Record>) {
         let Some(fetch) = self
             .fetching
             .take_if(|it| (it.source, it.from) == (source, from))
@@ -185,13 +216,6 @@ impl Candidate {
                 .any(|its| its.disk_works && !its.disk_lags)
     }
 
-    /// Before its first activation, which hears every copy.
-    fn has_heard_three_empty(&self) -> bool {
-        self.claim.published_epoch == Epoch(0)
-            && (self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
-            && self.heard.values().all(|its| its.log_end().0 == Epoch(0))
-    }
-
     /// Whether silent nodes may have gone on by an operator's word, which the coordinator has forgotten
     /// since. No quorum has heard of that, so only the archive can tell.
     pub fn may_be_left_behind(&self, cx: &Context) -> bool {
@@ -202,56 +226,70 @@ impl Candidate {
             && !(self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
     }
 
-    fn awaits_third_parties(&mut self, cx: &mut Context) -> bool {
-        let nodes = self.confirmations.missing_third_parties(cx, &self.claim);
-        if nodes.is_empty() || cx.operators_word().is_some() {
-            return false;
+    /// Islands, and the log on stand-ins, end at the records that nobody could produce.
+    fn cut_at_dead_ends(&mut self) {
+        let on_copies = self.heard.values_mut().map(|it| &mut it.islands);
+        let on_stand_ins = self.stand_ins.holdings.values_mut().map(|it| &mut it.runs);
+        for islands in on_copies.chain(on_stand_ins) {
+            for island in islands.iter_mut() {
+                for &(epoch, position) in &self.dead_ends {
+                    if covers(island, epoch, position) {
+                        island.end = position;
+                    }
+                }
+            }
+            islands.retain(|island| island.start < island.end);
         }
-        // A new claim would only meet the same wait, unless a fenced copy has gone meanwhile.
-        if (self.heard.keys()).all(|it| *it == cx.me || cx.up.contains(it)) {
-            self.progressed = cx.now;
+    }
+
+    /// Judges what has been heard, and asks the nodes whose answers could change the verdict.
+    fn judge(&mut self, cx: &mut Context) -> Result<Permit, Waiting> {
+        let silent_third_parties = self.confirmations.missing_third_parties(cx, &self.claim);
+        let evidence = Evidence {
+            claim: &self.claim,
+            noted_commit: cx.coordinator.noted_commit,
+            copies: &self.heard,
+            stand_ins: &self.stand_ins.holdings,
+            votes: cx.tally_for_claim(&self.claim),
+            force: cx.force_behind(&self.claim),
+            fenced: Some(Fenced {
+                was_restored: cx.was_restored,
+                removed_nodes: &cx.quorum.voters.removed,
+                silent_third_parties,
+            }),
+        };
+        let is_record_unsure = self.claim.doubted
+            || evidence.force.is_some()
+            || evidence.votes.is_excused
+            || evidence.votes.latest.is_later_than(&Seen::of(&self.claim));
+        let verdict = evidence.judge();
+        match verdict.as_ref().err().map(|it| (it.reason, &it.nodes)) {
+            Some((WaitReason::NoThirdParty, nodes)) => {
+                (self.stand_ins).ask(cx, nodes.iter().copied(), &self.claim, true);
+                // A new claim would only meet the same wait, unless a fenced copy has gone meanwhile.
+                if self.heard.keys().all(|&it| cx.reaches(it)) {
+                    self.progressed = cx.now;
+                }
+            }
+            Some((WaitReason::LostLog, _)) => self.stand_ins.ask_every_node(cx, &self.claim, true),
+            None if is_record_unsure => self.stand_ins.ask_every_node(cx, &self.claim, true),
+            _ => {}
         }
-        let reason = WaitReason::NoThirdParty;
-        self.waiting = Some(Waiting { reason, nodes });
-        true
+        verdict
     }
 
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
         (self.heard.values()).for_each(|its| cx.quorum.voters.merge(&its.voters));
-        for island in self
-            .heard
-            .values_mut()
-            .flat_map(|standing| &mut standing.islands)
-        {
-            for &(epoch, position) in &self.dead_ends {
-                if covers(island, epoch, position) {
-                    island.end = position;
-                }
-            }
-        }
-        for standing in self.heard.values_mut() {
-            standing.islands.retain(|island| island.start < island.end);
-        }
-        let verdict = match cx.force_behind(&self.claim) {
-            Some(force) => force.judge(&self.claim, &self.heard),
-            None if cx.was_restored && self.has_heard_three_empty() => Err(Waiting {
-                reason: WaitReason::NotRestoredHere,
-                nodes: self.heard.keys().copied().collect(),
-            }),
-            None => {
-                let (noted, tally) = (cx.coordinator.noted_commit, cx.tally_for_claim(&self.claim));
-                judge_with_votes(&self.claim, noted, &self.heard, &tally)
-            }
-        };
+        self.cut_at_dead_ends();
+        let verdict = self.judge(cx);
         let is_early = cx.since(self.began) < GRACE;
         self.waiting =
             (verdict.as_ref().err().cloned()).filter(|it| !(is_early && it.is_for_votes()));
         let Permit {
             chain,
             is_vouched_for,
-            needs_third_parties,
             ..
         } = match verdict {
             _ if self.awaits_well_copy(cx) => return Outcome::Working,
@@ -278,7 +316,10 @@ impl Candidate {
                 }
                 return Outcome::Working;
             }
-            if needs_third_parties && self.awaits_third_parties(cx) {
+            if self.stand_ins.awaits_node_in_reach(cx)
+                && cx.since(self.began) < UNNAMED_NODE_TIMEOUT
+            {
+                self.progressed = cx.now;
                 return Outcome::Working;
             }
             return match cx.store.lead(self.claim.epoch) {
@@ -298,12 +339,14 @@ impl Candidate {
         from: Position,
     ) -> Outcome {
         let holds = |runs: &[Run]| runs.iter().any(|run| covers(run, epoch, from));
-        let sources = self.heard.iter().filter(|&(&node, its)| {
-            !self.lacking.contains(&(node, from)) && (holds(&its.runs) || holds(&its.islands))
-        });
-        let source = sources
-            .map(|(&node, _)| node)
-            .max_by_key(|node| (cx.up.contains(node), !cx.suspects(*node)));
+        let copies = self.heard.iter();
+        let copies = copies.filter(|(_, its)| holds(&its.runs) || holds(&its.islands));
+        let stand_ins = (self.stand_ins.holdings.iter()).filter(|(_, its)| holds(&its.runs));
+        let source = (copies.map(|(&node, _)| (node, Source::Copy(node))))
+            .chain(stand_ins.map(|(&node, _)| (node, Source::StandIn(node))))
+            .filter(|&(_, source)| !self.lacking.contains(&(source, from)))
+            .max_by_key(|&(node, source)| (cx.up.contains(&node), !cx.suspects(node), source))
+            .map(|(_, source)| source);
         let Some(source) = source else {
             // A copy whose unbroken log goes further has applied those records, and can lead.
             if self.heard.values().any(|its| holds(&its.runs)) {
@@ -315,10 +358,13 @@ impl Candidate {
             self.dead_ends.push((epoch, from));
             return Outcome::Working;
         };
-        if source == cx.me {
-            cx.read_log(Reader::Itself, from);
-        } else {
-            cx.send(source, Message::FetchLog { from });
+        match source {
+            Source::Copy(node) if node == cx.me => drop(cx.read_log(Reader::Itself, from)),
+            Source::Copy(node) => cx.send(node, Message::FetchLog { from }),
+            Source::StandIn(node) => {
+                let position = from;
+                cx.ask_stand_in(node, Request::Fetch(Lsn { epoch, position }));
+            }
         }
         self.fetching = Some(Fetch {
             source,

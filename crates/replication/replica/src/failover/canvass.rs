@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Run};
 
-use super::{Heard, WaitReason, Waiting};
+use super::stand_ins::Inquiry;
+use super::{Evidence, Heard, WaitReason, Waiting};
 use crate::context::Context;
+use crate::stand_in::Answer;
 use crate::standing::{Standing, common_end};
-use crate::vouch::judge_with_votes;
 use crate::{Assignment, InstanceId, Message, NodeId, Placement};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
@@ -27,6 +28,7 @@ const NEAR_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Canvass {
     others: BTreeMap<NodeId, (Standing, Duration)>,
+    stand_ins: Inquiry,
     announced_at: Option<Duration>,
     began: Duration,
     refreshed_at: Duration,
@@ -41,6 +43,7 @@ impl Canvass {
     pub fn new(cx: &Context) -> Self {
         Self {
             others: BTreeMap::new(),
+            stand_ins: Inquiry::default(),
             announced_at: None,
             began: cx.now,
             refreshed_at: cx.now,
@@ -64,7 +67,16 @@ impl Canvass {
         self.others.insert(node, (standing, cx.now));
     }
 
+    pub fn hear_stand_in(&mut self, cx: &Context, node: NodeId, answer: Answer) {
+        if let Answer::Holds { asker, holding } = answer
+            && asker == (Epoch(0), cx.instance)
+        {
+            self.stand_ins.holdings.insert(node, holding);
+        }
+    }
+
     pub fn forget(&mut self, node: NodeId) {
+        self.stand_ins.forget(node);
         self.others.remove(&node);
     }
 
@@ -116,12 +128,21 @@ impl Canvass {
         };
         // Forcing gives up a closing move, whose new copy then has no voice, unless it is brought in.
         heard.retain(|&node, _| claim.placement().has_voter(node));
-        let verdict = match force {
-            Some(force) => force.judge(&claim, &heard),
+        let evidence = Evidence {
+            claim: &claim,
+            noted_commit: cx.coordinator.noted_commit,
+            copies: &heard,
+            stand_ins: &self.stand_ins.holdings,
             // Any vote will do here: it shows that the node would give one for the claim.
-            None => judge_with_votes(&claim, cx.coordinator.noted_commit, &heard, &cx.tally(0)),
+            votes: cx.tally(0),
+            force,
+            fenced: None,
         };
+        let verdict = evidence.judge();
         self.waiting = verdict.as_ref().err().cloned();
+        if (self.waiting.as_ref()).is_some_and(|it| it.reason == WaitReason::LostLog) {
+            self.stand_ins.ask_every_node(cx, &claim, false);
+        }
         // A node that is waited for may start its copy only once the record names it.
         let is_behind = claim.placement_number > known.placement_number;
         self.behind_since = (is_behind && cx.coordinator.is_answering())

@@ -16,7 +16,12 @@ use super::Heard;
 /// Nothing was committed in it, and if the coordinator has been restored since, the promises that
 /// fenced the old active may have been forgotten, and mail saved in the older epoch after all.
 pub(super) fn best(heard: &Heard, published: Epoch) -> Vec<Run> {
-    let reached = reach(heard);
+    best_with(heard, &[], published)
+}
+
+/// The same, with the log that stand-ins hold. It counts like islands.
+pub(super) fn best_with(heard: &Heard, on_stand_ins: &[Run], published: Epoch) -> Vec<Run> {
+    let reached = reach(heard, on_stand_ins);
     let chains = reached.values().map(|&tip| ancestry(&reached, tip));
     // Among equals the last wins, so an opening record is cut only for a log that has more.
     chains
@@ -39,7 +44,7 @@ pub(crate) fn is_only_opened(run: &Run) -> bool {
 }
 
 /// How far each epoch can be followed.
-fn reach(heard: &Heard) -> BTreeMap<Epoch, Run> {
+fn reach(heard: &Heard, on_stand_ins: &[Run]) -> BTreeMap<Epoch, Run> {
     let mut reached = BTreeMap::<Epoch, Run>::new();
     let mut standings: Vec<_> = heard.values().collect();
     standings.sort_by_key(|standing| Reverse(standing.log_end()));
@@ -59,6 +64,7 @@ fn reach(heard: &Heard) -> BTreeMap<Epoch, Run> {
     let mut islands: Vec<_> = heard
         .values()
         .flat_map(|standing| &standing.islands)
+        .chain(on_stand_ins)
         .collect();
     islands.sort_by_key(|island| (island.epoch, island.start));
     for island in islands {

@@ -2,7 +2,7 @@
 //!
 //! Two disks can forget a commit together, and both nodes restart. Nothing gives that mail back. But
 //! each reply names the commit position, so the node that passed the `250` on knows that it is
-//! missing, and so does a third party: see `saved_commits`. The database then waits for an operator.
+//! missing, and at format level 5 so does a third party: see `saved_commits`. The database then waits for an operator.
 
 use std::time::Duration;
 
@@ -39,7 +39,8 @@ impl Confirmations {
 
     /// The third parties that were asked in vain. It asks again once one of them is in reach.
     pub fn missing_third_parties(&mut self, cx: &mut Context, claim: &Assignment) -> Vec<NodeId> {
-        let Some((answers, at)) = &self.answers else {
+        let Some((answers, at)) = self.answers.as_ref().filter(|_| claim.stand_ins.is_none())
+        else {
             return Vec::new();
         };
         let missing = answers.missing_third_parties(claim, cx.quorum.voters.removed.len());

@@ -150,8 +150,13 @@ impl Force {
     }
 
     /// Stands in for [`rule::judge`].
-    pub(super) fn judge(&self, claim: &Assignment, heard: &Heard) -> Result<Permit, Waiting> {
-        let chain = chain::best(heard, claim.published_epoch);
+    pub(super) fn judge(
+        &self,
+        claim: &Assignment,
+        heard: &Heard,
+        on_stand_ins: &[Run],
+    ) -> Result<Permit, Waiting> {
+        let chain = chain::best_with(heard, on_stand_ins, claim.published_epoch);
         let reason = match heard.len() {
             ..2 => WaitReason::NoSecondCopy,
             _ if rank(&chain, claim.published_epoch) < self.keeps => WaitReason::LostLog,

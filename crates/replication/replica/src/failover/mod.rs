@@ -3,8 +3,8 @@
 //! 1. `canvass`: leaderless copies tell each other how they stand. If the `rule` would be met, the
 //!    best placed one raises the epoch. Until then nothing is disturbed, so a copy that is merely
 //!    cut off cannot depose a working active, and a waiting database leaves the coordinator alone.
-//! 2. `candidate`: it fences the others, applies the `rule` to their answers, which now bind them,
-//!    and gathers the best `chain` of log.
+//! 2. `candidate`: it fences the others and the `stand_ins`. Their answers now bind them, and are the
+//!    `evidence` that it judges. It gathers the best `chain` of log.
 //! 3. It opens the epoch, and goes on as an active that publishes itself once a passive has that.
 //!
 //! Where the rule cannot be met, an operator can `force` the same steps without it.
@@ -14,11 +14,13 @@ mod canvass;
 mod chain;
 mod clean_stop;
 mod confirmations;
+mod evidence;
 mod folders;
 mod force;
 mod lineage;
 mod rule;
 mod saved_commits;
+mod stand_ins;
 mod unraised;
 
 pub(crate) use candidate::{Candidate, Outcome};
@@ -27,10 +29,12 @@ pub use canvass::claim;
 pub(crate) use chain::is_only_opened;
 pub use chain::outranks;
 pub use clean_stop::{CleanStop, Stopping};
+pub use evidence::{Evidence, Fenced};
 pub use force::{Force, Loss};
 pub(crate) use force::{PendingForce, VERSIONS_PER_EPOCH, claim_timeline};
-pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
+pub use rule::{Permit, WaitReason, Waiting, judge_copies, outdates};
 pub use saved_commits::{Confirmed, STAND_IN_QUORUM, SavedCommit, stand_ins};
+pub use stand_ins::Holdings;
 
 use std::collections::BTreeMap;
 

@@ -7,6 +7,7 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
+use super::stand_ins::StandInLog;
 use super::{Heard, chain, clean_stop, folders, lineage};
 use crate::standing::{Standing, end_of};
 use crate::{Assignment, NodeId, NotedCommit};
@@ -101,10 +102,15 @@ pub enum WaitReason {
     LaterCopies,
     #[error(
         "the copies with the newest mail have restarted together, and only these nodes can tell \
-         whether their disks forgot some. Start them, or check that they can read commits-a and \
-         commits-b in their data folders. If they are lost, see `candor coordinator vouch`"
+         whether their disks forgot some. Start them, or check that they can read their data \
+         folders. If they are lost, see `candor coordinator vouch`"
     )]
     NoThirdParty,
+    #[error(
+        "mail is saved only once a third disk has it, or the coordinator has a note of it, and \
+         neither answers. Start one of these nodes, or the coordinator"
+    )]
+    NoThirdDisk,
 }
 
 pub struct Permit {
@@ -125,10 +131,20 @@ pub fn outdates(standing: &Standing, claim: &Assignment) -> bool {
         || standing.placement.number > claim.placement_number
 }
 
-pub fn judge(
+/// The rows of [`super::Evidence::judge`] that concern the copies alone.
+pub fn judge_copies(
     assignment: &Assignment,
     noted_commit: NotedCommit,
     heard: &Heard,
+) -> Result<Permit, Waiting> {
+    judge(assignment, noted_commit, heard, &StandInLog::default())
+}
+
+pub(super) fn judge(
+    assignment: &Assignment,
+    noted_commit: NotedCommit,
+    heard: &Heard,
+    stand_ins: &StandInLog,
 ) -> Result<Permit, Waiting> {
     let unheard = |nodes: &[NodeId]| -> Vec<NodeId> {
         (nodes.iter().copied())
@@ -190,13 +206,14 @@ pub fn judge(
         }
     }
 
-    let chain = chain::best(heard, assignment.published_epoch);
+    let chain = chain::best_with(heard, &stand_ins.runs, assignment.published_epoch);
     let noted_commit = assignment.known_commit(noted_commit);
     if let Some(holders) = unordered_timeline(&chain, assignment, noted_commit, heard) {
         return wait(WaitReason::TwoTimelines, holders);
     }
     let (epoch, end) = end_of(&chain);
-    if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
+    let known_commit = known_commit(&chain, noted_commit, heard).max(stand_ins.known_commit);
+    if epoch < assignment.published_epoch || end < known_commit {
         return wait(WaitReason::LostLog, silent);
     }
     // Publishing takes a second copy, and only an acker's word sets a diverged one aside.
@@ -335,8 +352,13 @@ mod tests {
         for &node in heard.keys() {
             claim.enrol(node, its.instance, its.folder);
         }
-        let awaited =
-            |heard: &Heard| Some(judge(&claim, NotedCommit::default(), heard).err()?.nodes);
+        let awaited = |heard: &Heard| {
+            Some(
+                judge_copies(&claim, NotedCommit::default(), heard)
+                    .err()?
+                    .nodes,
+            )
+        };
         assert_eq!(awaited(&heard), None);
         heard.insert(NodeId(1), standing(&[(1, 500)]));
         assert_eq!(awaited(&heard), Some(vec![leaving]));
@@ -364,7 +386,7 @@ mod tests {
                 timeline: Epoch(noted),
                 ..NotedCommit::default()
             };
-            let waiting = judge(&claim, noted, &heard).err()?;
+            let waiting = judge_copies(&claim, noted, &heard).err()?;
             assert_eq!(waiting.reason, WaitReason::TwoTimelines);
             Some(waiting.nodes.len())
         };
@@ -396,7 +418,11 @@ mod tests {
         };
         let reason = |logs: [&Standing; 3]| {
             let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
-            Some(judge(&claim, NotedCommit::default(), &heard).err()?.reason)
+            Some(
+                judge_copies(&claim, NotedCommit::default(), &heard)
+                    .err()?
+                    .reason,
+            )
         };
         let waits = Some(WaitReason::TwoTimelines);
         assert_eq!(reason([&lower, &lower, &higher]), waits);
@@ -413,7 +439,7 @@ mod tests {
                 &[(1, 2000)],
             ];
             let heard = (0..).map(NodeId).zip(logs.map(standing)).collect();
-            let verdict = judge(&claim, NotedCommit::default(), &heard);
+            let verdict = judge_copies(&claim, NotedCommit::default(), &heard);
             verdict.err().map(|it| it.reason)
         };
         assert_eq!(reason(1000), None);

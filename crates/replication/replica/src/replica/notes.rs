@@ -20,6 +20,7 @@ pub struct Holders {
 }
 
 impl Replica {
+    /// For the third parties of format level 5.
     pub fn holders(&self) -> Holders {
         let (active, cx) = (self.cx.me, &self.cx);
         let (placement, acker) = match &self.role {
@@ -66,6 +67,11 @@ impl Replica {
     /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the archived log too.
     pub fn may_be_left_behind(&self) -> bool {
         matches!(&self.role, Role::Candidate(it) if it.may_be_left_behind(&self.cx))
+    }
+
+    /// Whether it should cover the positions that third parties saved at format level 5.
+    pub fn asks_for_saved_commits(&self) -> bool {
+        matches!(&self.role, Role::Candidate(it) if it.claim.stand_ins.is_none())
     }
 
     /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.

@@ -54,7 +54,7 @@ impl Replica {
             Role::Active(active) => {
                 if active.is_serving(cx) || active.is_abandoned(cx) {
                     (status.role, status.caught_up) = (RoleName::Active, true);
-                    status.waiting = active.waiting(cx);
+                    status.waiting = (active.waiting(cx)).or(active.waiting_for_third_disk(cx));
                 }
                 status.passives = active.passives(cx);
                 status.diverged = active.diverged();

@@ -4,9 +4,9 @@ use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
 
 use super::Seen;
-use crate::failover::{Heard, Permit, judge};
+use crate::failover::{Heard, Permit};
 use crate::standing::end_of;
-use crate::{Assignment, NodeId, NotedCommit, WaitReason, Waiting};
+use crate::{Assignment, NodeId, WaitReason, Waiting};
 
 /// With no more nodes than copies, nothing moves, and the copies' own rule needs a majority.
 pub(super) const COPIES: usize = 3;
@@ -86,7 +86,7 @@ fn has_finished_move_beside(claim: &Assignment, latest: &Seen, heard: &Heard) ->
             .any(|its| its.log_end().0 == latest.published)
 }
 
-/// The rule of [`judge`], and beyond it:
+/// The rule for the copies, which `judge` applies to a record, and beyond it:
 ///
 /// | the nodes                                        | the activation                          |
 /// |--------------------------------------------------|-----------------------------------------|
@@ -97,9 +97,9 @@ fn has_finished_move_beside(claim: &Assignment, latest: &Seen, heard: &Heard) ->
 /// | are silent, two or more, after a restore         | waits: they may have been forced on     |
 pub fn judge_with_votes(
     claim: &Assignment,
-    noted_commit: NotedCommit,
     heard: &Heard,
     tally: &Tally,
+    judge: impl Fn(&Assignment) -> Result<Permit, Waiting>,
 ) -> Result<Permit, Waiting> {
     let wait = |reason, nodes: &[NodeId]| {
         let nodes = nodes.iter().filter(|node| !heard.contains_key(node));
@@ -116,7 +116,7 @@ pub fn judge_with_votes(
         Ok(permit)
     };
     if !tally.is_needed() {
-        return without_votes(judge(claim, noted_commit, heard)?, tally.has_watched);
+        return without_votes(judge(claim)?, tally.has_watched);
     }
     let (latest, mut own) = (&tally.latest, Seen::of(claim));
     if latest.is_forcing_known_to(claim) {
@@ -126,7 +126,7 @@ pub fn judge_with_votes(
         doubted: claim.doubted || latest.is_later_than(&own),
         ..claim.clone()
     };
-    let mut permit = judge(&claim, noted_commit, heard)?;
+    let mut permit = judge(&claim)?;
 
     own.published = own.published.max(end_of(&permit.chain).0);
     let has_latest_copies =
@@ -200,11 +200,8 @@ mod tests {
             ..Tally::default()
         };
         let reason = |heard: &Heard| {
-            Some(
-                judge_with_votes(&claim, NotedCommit::default(), heard, &tally)
-                    .err()?
-                    .reason,
-            )
+            let judge = |it: &_| crate::failover::judge_copies(it, Default::default(), heard);
+            Some(judge_with_votes(&claim, heard, &tally, judge).err()?.reason)
         };
         assert_eq!(reason(&heard), None);
         heard.insert(NodeId(1), Standing::default());

@@ -6,6 +6,7 @@ mod members;
 mod observe;
 mod outages;
 mod stalls;
+mod stand_ins;
 mod stopping;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,7 @@ impl Overseer {
             broken_copies: Mutex::default(),
             stalls: Mutex::default(),
         }));
+        tokio::spawn(overseer.clone().keep_describing_nodes());
         tokio::spawn(duty::run(overseer.clone()));
         overseer
     }

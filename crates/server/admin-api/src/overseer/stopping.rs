@@ -23,7 +23,31 @@ impl Overseer {
             }
         }
         let asking = (partners.iter()).map(|(&node, partners)| self.obstacles_on(node, partners));
-        join_all(asking).await.into_iter().flatten().collect()
+        let obstacles = join_all(asking).await.into_iter().flatten();
+        obstacles
+            .chain(self.obstacles_as_stand_in(stopped))
+            .collect()
+    }
+
+    /// While a copy is out, a database's last stand-in is its third disk.
+    fn obstacles_as_stand_in(&self, stopped: NodeId) -> impl Iterator<Item = String> {
+        let host = &self.0.host;
+        let is_third_disk = move |&database: &DatabaseId| {
+            host.assignment(database).is_some_and(|record| {
+                let mut others = record
+                    .stand_ins
+                    .iter()
+                    .flatten()
+                    .filter(|&&it| it != stopped);
+                record.ackers.len() < 2
+                    && !record.copies.contains(&stopped)
+                    && !others.any(|&it| host.is_up(it))
+            })
+        };
+        let databases = host.databases_with_stand_in(stopped).into_iter();
+        databases.filter(is_third_disk).map(move |database| {
+            format!("database {database} has a copy out, and node {stopped} is its last stand-in")
+        })
     }
 
     async fn obstacles_on(

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
 use parking_lot::Mutex;
@@ -49,6 +50,8 @@ struct Shared {
     watch_doubted: watch::Sender<()>,
     orders: watch::Sender<Orders>,
     has_seen_orders: AtomicBool,
+    /// Each node's note, as this process last saw it stored.
+    last_notes: Mutex<BTreeMap<NodeId, Bytes>>,
 }
 
 impl Coordinator {
@@ -73,6 +76,7 @@ impl Coordinator {
             watch_doubted: watch::Sender::new(()),
             orders: watch::Sender::default(),
             has_seen_orders: AtomicBool::new(false),
+            last_notes: Mutex::default(),
         })))
     }
 
@@ -216,6 +220,8 @@ impl Coordinator {
 
     /// Raises the node's noted commit positions. None is ever lowered or dropped: they are merged
     /// with what is stored, since the node itself may have come back with an old disk.
+    ///
+    /// That is one round trip, unless the stored note is not the one that this process last saw.
     pub async fn note_commits(
         &self,
         node: NodeId,
@@ -226,12 +232,8 @@ impl Coordinator {
             self.check_database(*database)?;
         }
         let key = self.0.keys.commits(node);
-        let mut transaction = Transaction {
-            swap: None,
-            gets: vec![key.clone()],
-        };
+        let (mut stored, mut is_read) = (self.0.last_notes.lock().get(&node).cloned(), false);
         loop {
-            let stored = self.transact(&transaction, deadline).await?.remove(0);
             let mut merged = match &stored {
                 Some(value) => Commits::decode(&key, value)?,
                 None => Commits::new(),
@@ -243,14 +245,19 @@ impl Coordinator {
                     (*noted, raised) = (*commit, true);
                 }
             }
-            if !raised {
+            if is_read && !raised {
+                self.0.last_notes.lock().extend(stored.map(|it| (node, it)));
                 return Ok(());
             }
-            transaction.swap = Some(Swap {
-                key: key.clone(),
-                expected: stored,
-                new: merged.encode(),
-            });
+            let transaction = Transaction {
+                swap: raised.then(|| Swap {
+                    key: key.clone(),
+                    expected: stored,
+                    new: merged.encode(),
+                }),
+                gets: vec![key.clone()],
+            };
+            (stored, is_read) = (self.transact(&transaction, deadline).await?.remove(0), true);
         }
     }
 

@@ -1,65 +1,19 @@
 //! What an open copy owes to those who have asked it something.
 
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CommitPoint, Ticket};
-use candor_replica::Replica;
-use candor_router::is_visible_change;
-use candor_store::Lsn;
+use candor_mail::{Call, Ticket};
 
 use super::{Open, Outgoing};
-use crate::Host;
 use crate::peers::Asker;
 use crate::push::{Interest, Recipient, Word};
-use crate::vouching::Commit;
 use crate::wire::Response;
 
-/// Replies to changes that were committed together.
-#[derive(Default)]
-pub(super) struct HeldReplies {
-    replies: Vec<(Asker, Response)>,
-    highest: Lsn,
-}
-
-impl HeldReplies {
-    pub fn send_once_noted(self, host: &Host, database: DatabaseId, replica: &Replica) {
-        if self.replies.is_empty() {
-            return;
-        }
-        let commit = Commit {
-            point: self.highest,
-            timeline: replica.store().committed_timeline(),
-        };
-        let (host, holders) = (host.clone(), replica.holders());
-        host.0.runtime.clone().spawn(async move {
-            host.await_third_parties(database, commit, &holders).await;
-            for (asker, response) in self.replies {
-                host.respond(asker, response);
-            }
-        });
-    }
-}
-
 impl Open {
-    pub(super) fn answer(
-        &mut self,
-        ticket: u64,
-        response: Response,
-        outgoing: &mut Outgoing,
-        held: &mut HeldReplies,
-    ) {
-        let is_change = self.changes.remove(&ticket);
-        let Some(asker) = self.askers.remove(&ticket) else {
-            return;
-        };
-        if is_change
-            && let Response::Call(result) = &response
-            && let Ok(reply) = &**result
-        {
-            let CommitPoint { epoch, position } = reply.committed;
-            held.highest = held.highest.max(Lsn { epoch, position });
-            return held.replies.push((asker, response));
+    pub(super) fn answer(&mut self, ticket: u64, response: Response, outgoing: &mut Outgoing) {
+        if let Some(asker) = self.askers.remove(&ticket) {
+            let unheld = (self.held).hold(self.database.replica(), ticket, (asker, response));
+            outgoing.responses.extend(unheld);
         }
-        outgoing.responses.push((asker, response));
     }
 
     pub(super) fn ticket_for(&mut self, asker: Asker) -> u64 {
@@ -87,9 +41,7 @@ impl Open {
             (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
         }
         let ticket = self.ticket_for(asker);
-        if is_visible_change(&call.request) {
-            self.changes.insert(ticket);
-        }
+        self.held.note_call(ticket, call);
         Ticket(ticket)
     }
 

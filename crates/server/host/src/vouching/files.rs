@@ -92,7 +92,7 @@ impl MemoryFiles {
     }
 }
 
-pub(super) fn write_checked(path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write_checked(path: &Path, value: &impl Serialize) -> io::Result<()> {
     overwrite(path, &encode(value))
 }
 
@@ -111,7 +111,7 @@ pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
     try_read_checked(path).ok()?
 }
 
-pub(super) fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+pub(crate) fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     let text = small_file::read_text(path)?.unwrap_or_default();
     let mut lines = text.lines();
     let body = lines
@@ -120,7 +120,7 @@ pub(super) fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<O
     Ok(body.and_then(|it| serde_json::from_str(it).ok()))
 }
 
-pub(super) fn inode_of(folder: &Path) -> Option<Inode> {
+pub(crate) fn inode_of(folder: &Path) -> Option<Inode> {
     fs::metadata(folder).ok().map(|it| Inode::of(&it))
 }
 

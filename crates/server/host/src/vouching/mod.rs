@@ -2,13 +2,10 @@
 //! `candor_replica`. A cluster that has never had more than three nodes needs no votes, and saves no memory.
 
 mod archived;
-mod commit_files;
 mod enrolling;
-mod files;
+pub(crate) mod files;
 mod last_seen;
-mod noting;
 mod outbox;
-mod saved_commits;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -25,7 +22,6 @@ use crate::copy::Work;
 use crate::wire::Frame;
 pub(crate) use enrolling::enrol;
 use files::MemoryFiles;
-pub(crate) use noting::Commit;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -38,8 +34,6 @@ pub(crate) struct Memory {
     polls: Mutex<BTreeMap<NodeId, BTreeMap<DatabaseId, Poll>>>,
     outbox: outbox::Outbox,
     archive_checks: archived::ArchiveChecks,
-    prompt_notes: noting::PromptNotes,
-    saved_commits: saved_commits::SavedCommits,
     /// Why the last save failed, if it did.
     save_error: Mutex<Option<String>>,
     /// The memory or the set of nodes has changed.
@@ -144,7 +138,10 @@ impl Host {
 pub(crate) async fn keep_saving(host: Host, folder: PathBuf) {
     tokio::spawn(outbox::keep_sending(host.clone()));
     tokio::spawn(last_seen::keep_saving(host.clone(), folder.clone()));
-    tokio::spawn(saved_commits::keep_answering(host.clone(), folder.clone()));
+    tokio::spawn(crate::level_five::keep_answering(
+        host.clone(),
+        folder.clone(),
+    ));
     let Ok((mut files, loaded)) = spawn_blocking(move || MemoryFiles::load(&folder)).await else {
         return;
     };

@@ -10,35 +10,20 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Holders, NodeId, NotedCommit};
-use candor_router::{Links, Party, THIRD_PARTY_TIMEOUT, ThirdParties};
-use candor_store::{Epoch, Lsn};
+use candor_router::{Party, THIRD_PARTY_TIMEOUT, ThirdParties};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Host;
-use crate::peers::Asker;
+use crate::commit_notes::Commit;
 use crate::wire::{Question, Response};
 
 const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// A party that has failed may be well again, but must not hold up each reply for long.
 const FAILED_PARTY_TIMEOUT: Duration = Duration::from_millis(50);
-/// Bounds how fast a node fills etcd.
-const MIN_NOTE_INTERVAL: Duration = Duration::from_millis(10);
-/// A note has up to 70 bytes for each of the node's copies. So this keeps it to 140 KB a second.
-const NOTE_INTERVAL_PER_COPY: Duration = Duration::from_micros(500);
-/// In a larger cluster each node waits longer still, so that all together write no more than so many would.
-const MAX_NODES_AT_FULL_RATE: usize = 8;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Commit {
-    pub point: Lsn,
-    pub timeline: Epoch,
-}
 
 type Commits = BTreeMap<DatabaseId, Commit>;
 
@@ -75,15 +60,7 @@ impl Host {
         commit: Commit,
         holders: &Holders,
     ) {
-        let mut parties = self.with_links(|links| {
-            // A node without a copy is of no use until it can save a position.
-            let nodes = if self.nodes_save_commits() {
-                links.nodes
-            } else {
-                &[]
-            };
-            ThirdParties::new(holders, Links { nodes, ..links })
-        });
+        let mut parties = self.with_links(|links| ThirdParties::new(holders, links));
         let tell = |party| async move { (party, self.tell_party(party, database, commit).await) };
         let (mut answers, mut late_at) = (FuturesUnordered::new(), None);
         let mut further = parties.next_group();
@@ -109,7 +86,7 @@ impl Host {
             (self.0.runtime).spawn(keep_telling(self.clone(), party, queue.clone()));
             queue
         };
-        let queues = &self.0.memory.prompt_notes.0;
+        let queues = &self.0.level_five.prompt_notes.0;
         let queue = queues.lock().entry(party).or_insert_with(start).clone();
         let mut has_heard = {
             let mut batch = queue.next.lock();
@@ -130,53 +107,24 @@ impl Host {
         has_heard.changed().await.is_ok()
     }
 
-    /// For an active that cannot reach the coordinator. Only the notes of a database's copies are read.
-    pub(crate) fn note_for_active(&self, commits: Commits, asker: Asker) {
-        if !commits.keys().all(|id| self.0.copies.contains_key(id)) {
-            return self.respond(asker, Response::Nothing);
-        }
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let tell = |(id, commit)| host.tell_party(Party::Coordinator, id, commit);
-            match join_all(commits.into_iter().map(tell))
-                .await
-                .contains(&false)
-            {
-                true => host.respond(asker, Response::Nothing),
-                false => host.respond(asker, Response::Echo),
-            }
-        });
-    }
-
     async fn tell_coordinator_through(&self, node: NodeId, commits: &Commits) -> bool {
         let asking = timeout(
             THIRD_PARTY_TIMEOUT,
             self.ask(node, Question::Note(commits.clone())),
         );
-        self.nodes_save_commits() && matches!(asking.await, Ok(Response::Echo))
-    }
-
-    fn note_interval(&self) -> Duration {
-        let copies = self.0.copies.values().count() as u32;
-        let crowd = self.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
-        MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies) * crowd
+        matches!(asking.await, Ok(Response::Echo))
     }
 
     async fn tell_node(&self, node: NodeId, commits: &Commits) -> bool {
-        // An older build cannot be told. But if it still runs, its copy is about to get the log.
-        let question = match self.nodes_save_commits() {
-            true => Question::Remember(commits.iter().map(|(&id, it)| (id, it.point)).collect()),
-            false => Question::Echo,
-        };
+        let question = Question::Remember(commits.iter().map(|(&id, it)| (id, it.point)).collect());
         let answer = timeout(THIRD_PARTY_TIMEOUT, self.ask(node, question)).await;
         matches!(answer, Ok(Response::Echo))
     }
 
     async fn tell_coordinator(&self, commits: &Commits) -> bool {
         let note_of = |commit: &Commit| NotedCommit {
-            timeline: commit.timeline,
-            position: commit.point.position,
             unix_seconds: self.now().unix_seconds,
+            ..NotedCommit::from(*commit)
         };
         let notes = commits.iter().map(|(&id, it)| (id, note_of(it))).collect();
         (self.0.coordinator.note_commits(self.me(), &notes).await).is_ok()

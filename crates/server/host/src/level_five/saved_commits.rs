@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use candor_disk::DatabaseId;
+use candor_replica::THREE_DISK_LEVEL;
 use candor_router::THIRD_PARTY_DISK_TIMEOUT;
 use candor_store::{Epoch, Lsn};
 use parking_lot::Mutex;
@@ -16,8 +17,6 @@ use super::commit_files::CommitFiles;
 use crate::Host;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
-
-const SAVING_LEVEL: u64 = 5;
 
 enum Ask {
     Save(BTreeMap<DatabaseId, Lsn>),
@@ -34,10 +33,6 @@ pub(super) struct SavedCommits {
 }
 
 impl Host {
-    pub(crate) fn nodes_save_commits(&self) -> bool {
-        self.level() >= SAVING_LEVEL
-    }
-
     pub(crate) fn save_commits(&self, commits: BTreeMap<DatabaseId, Lsn>, asker: Asker) {
         // Should the disk fail, this process still knows.
         for (&database, &commit) in &commits {
@@ -54,7 +49,7 @@ impl Host {
     }
 
     fn ask_commit_files(&self, ask: Ask, asker: Asker) {
-        let queue = &self.0.memory.saved_commits;
+        let queue = &self.0.level_five.saved_commits;
         let busy_since = *queue.busy_since.lock();
         if busy_since.is_some_and(|it| it.elapsed() >= THIRD_PARTY_DISK_TIMEOUT) {
             return self.respond(asker, Response::Nothing);
@@ -65,8 +60,8 @@ impl Host {
 }
 
 /// One write covers all that has come meanwhile.
-pub(super) async fn keep_answering(host: Host, folder: PathBuf) {
-    let (queue, mut has_failed) = (&host.0.memory.saved_commits, false);
+pub(crate) async fn keep_answering(host: Host, folder: PathBuf) {
+    let (queue, mut has_failed) = (&host.0.level_five.saved_commits, false);
     let mut files = CommitFiles::new(folder);
     tokio::spawn(take_room(host.clone()));
     loop {
@@ -114,7 +109,8 @@ pub(super) async fn keep_answering(host: Host, folder: PathBuf) {
 /// Writes both files once, so that they can still be overwritten when the disk is full.
 async fn take_room(host: Host) {
     host.0.roster.await_admission().await;
-    for _ in 0..2 {
+    _ = host.level_rises().wait_for(|()| host.level() > 0).await;
+    for _ in (0..2).filter(|_| host.level() < THREE_DISK_LEVEL) {
         host.ask(host.me(), Question::Remember(BTreeMap::new()))
             .await;
     }

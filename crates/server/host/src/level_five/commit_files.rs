@@ -15,7 +15,7 @@ use candor_replica::SavedCommit;
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
-use super::files::{inode_of, try_read_checked, write_checked};
+use crate::vouching::files::{inode_of, try_read_checked, write_checked};
 
 const NAMES: [&str; 2] = ["commits-a", "commits-b"];
 

@@ -1,0 +1,47 @@
+//! How far a third disk is behind the first two, in time. Nothing here bears on what is safe.
+
+use std::time::Duration;
+
+use candor_store::Position;
+
+use crate::active::dispatch::ACK_LATE_AFTER;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// The oldest log that the disk owes, and since when.
+    owed: Option<(Position, Duration)>,
+    due: Position,
+    /// It was late with the last log that it saved. So the next group goes to a further disk at once,
+    /// and a slow disk costs one wait, not one for each group.
+    was_late: bool,
+}
+
+impl Lateness {
+    pub fn observe(&mut self, holds: Position, due: Position, now: Duration) {
+        if let Some((_, since)) = self.owed.take_if(|(owed, _)| holds >= *owed) {
+            self.was_late = now >= since + ACK_LATE_AFTER;
+        } else if due > self.due && holds >= due {
+            self.was_late = false;
+        }
+        self.due = due;
+        if holds < due && self.owed.is_none() {
+            self.owed = Some((due, now));
+        }
+    }
+
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.was_late || self.has_owed_for(ACK_LATE_AFTER, now)
+    }
+
+    pub fn has_owed_for(&self, time: Duration, now: Duration) -> bool {
+        self.owed.is_some_and(|(_, since)| now >= since + time)
+    }
+
+    /// Whether it is overdue, and when it will next become late or overdue.
+    pub fn judge(&self, overdue_after: Duration, now: Duration) -> (bool, Option<Duration>) {
+        let limits = self.owed.into_iter();
+        let limits = limits.flat_map(|(_, since)| [since + ACK_LATE_AFTER, since + overdue_after]);
+        let alarm = limits.filter(|&at| at > now).min();
+        (self.has_owed_for(overdue_after, now), alarm)
+    }
+}

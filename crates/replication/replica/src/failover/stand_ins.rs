@@ -1,0 +1,110 @@
+//! What the stand-ins have told a copy that is without an active.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, Position, Run};
+
+use super::{Heard, chain};
+use crate::context::Context;
+use crate::stand_in::{Holding, Request};
+use crate::standing::common_end;
+use crate::{Assignment, NodeId};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// The nodes that have said what they hold as stand-ins.
+pub type Holdings = BTreeMap<NodeId, Holding>;
+
+/// The part of the [`Holdings`] that bears on an activation.
+#[derive(Default)]
+pub(crate) struct StandInLog {
+    pub runs: Vec<Run>,
+    pub known_commit: Position,
+}
+
+impl StandInLog {
+    /// Log of another timeline was kept or given up by a forcing, and a stand-in never begins one.
+    pub fn of(holdings: &Holdings, claim: &Assignment, heard: &Heard) -> Self {
+        let ends = heard.values().map(|its| its.log_end().0);
+        let latest = ends.fold(claim.published_epoch, Epoch::max);
+        let counts = |epoch: Epoch| {
+            epoch < claim.epoch
+                && !latest.starts_timeline(epoch)
+                && !epoch.starts_timeline(latest)
+                && !Sabotage::IgnoreStandIns.is_on()
+        };
+        let runs = holdings.values().flat_map(|it| &it.runs);
+        let commits = holdings.values().flat_map(|it| &it.commits);
+        let commits = commits.filter(|it| counts(it.epoch)).map(|it| it.position);
+        let mut runs = Vec::from_iter(runs.copied().filter(|it| counts(it.epoch)));
+        if !runs.is_empty() && leads_to_a_fork(&runs, heard, claim.published_epoch) {
+            runs.clear();
+        }
+        Self {
+            runs,
+            known_commit: commits.max().unwrap_or_default(),
+        }
+    }
+}
+
+/// Whether the best log with these runs lacks commits that the copies' own best log has. No copy could
+/// adopt it, even by force.
+fn leads_to_a_fork(runs: &[Run], heard: &Heard, published: Epoch) -> bool {
+    let (own, with_runs) = (
+        chain::best(heard, published),
+        chain::best_with(heard, runs, published),
+    );
+    heard.values().any(|its| {
+        let fits = |log: &[Run]| its.committed <= common_end(log, &its.runs);
+        fits(&own) && !fits(&with_runs)
+    })
+}
+
+/// Asks nodes what they hold, and keeps the answers.
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    pub holdings: Holdings,
+    asked_at: BTreeMap<NodeId, Duration>,
+}
+
+impl Inquiry {
+    /// Asks those of the nodes that have not answered. With `is_claimed` that fences them too.
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        nodes: impl IntoIterator<Item = NodeId>,
+        claim: &Assignment,
+        is_claimed: bool,
+    ) {
+        let claimed = if is_claimed { claim.epoch } else { Epoch(0) };
+        for node in nodes {
+            let is_due = |&at| cx.since(at) >= ASK_AGAIN_AFTER;
+            if cx.needs_three_disks(claim)
+                && cx.reaches(node)
+                && !self.holdings.contains_key(&node)
+                && self.asked_at.get(&node).is_none_or(is_due)
+            {
+                self.asked_at.insert(node, cx.now);
+                let (asker, fence) = ((claimed, cx.instance), claim.published_epoch..claimed);
+                cx.ask_stand_in(node, Request::Tell { asker, fence });
+            }
+        }
+    }
+
+    /// Any node may hold log from a time when a record named it, or one that the coordinator has forgotten.
+    pub fn ask_every_node(&mut self, cx: &mut Context, claim: &Assignment, is_claimed: bool) {
+        let nodes = Vec::from_iter(cx.up.iter().copied().chain([cx.me]));
+        self.ask(cx, nodes, claim, is_claimed);
+    }
+
+    pub fn awaits_node_in_reach(&self, cx: &Context) -> bool {
+        (self.asked_at.keys()).any(|&node| cx.reaches(node) && !self.holdings.contains_key(&node))
+    }
+
+    /// Its files may be others when it is back.
+    pub fn forget(&mut self, node: NodeId) {
+        self.holdings.remove(&node);
+    }
+}

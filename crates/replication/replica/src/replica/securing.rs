@@ -1,0 +1,38 @@
+//! When the reply to a change may leave (I6).
+
+use candor_store::Position;
+
+use super::Replica;
+use crate::roles::Role;
+
+impl Replica {
+    /// The format level that every node is known to read.
+    pub fn set_level(&mut self, level: u64) {
+        self.cx.level = level;
+    }
+
+    /// False at format level 5. The node must then have a third party save a reply's position.
+    pub fn secures_replies(&self) -> bool {
+        match &self.role {
+            Role::Active(active) => active.needs_three_disks(&self.cx),
+            _ => self.cx.level >= crate::THREE_DISK_LEVEL,
+        }
+    }
+
+    /// Whether a client may be told that the log up to `position`, which is committed, is saved.
+    /// If not, this copy works towards that, and [`Self::secured`] shows when it is done.
+    pub fn secure(&mut self, position: Position) -> bool {
+        match &mut self.role {
+            Role::Active(active) => active.secure(&self.cx, position),
+            _ => false,
+        }
+    }
+
+    /// How far this active's log is on three disks, or has what the commit rule takes instead.
+    pub fn secured(&self) -> Position {
+        match &self.role {
+            Role::Active(active) => active.secured(&self.cx),
+            _ => Position(0),
+        }
+    }
+}

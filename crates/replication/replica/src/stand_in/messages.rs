@@ -1,0 +1,91 @@
+//! What a copy and a stand-in say to each other. Any of it may be lost, and is then repeated.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use candor_store::{Epoch, Lsn, Position, Run};
+use serde::{Deserialize, Serialize};
+
+use crate::InstanceId;
+
+/// From a copy to a node's [`crate::StandIn`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ToStandIn(pub(crate) Request);
+
+/// From a node's [`crate::StandIn`] to a copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FromStandIn(pub(crate) Answer);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Save {
+        active: (Epoch, InstanceId),
+        records: Vec<Bytes>,
+    },
+    /// Asks what it holds. From then on it saves nothing for the actives of the epochs in `fence`.
+    Tell {
+        /// Comes back with the answer. The epoch is the one claimed, or zero before a claim.
+        asker: (Epoch, InstanceId),
+        fence: Range<Epoch>,
+    },
+    Fetch(Lsn),
+    /// All three copies have the log up to here.
+    Release(Lsn),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Saved {
+        active: (Epoch, InstanceId),
+        /// `None` if it could not save the records, or would not.
+        range: Option<Range<Position>>,
+    },
+    Holds {
+        asker: (Epoch, InstanceId),
+        holding: Holding,
+    },
+    /// No records means that it cannot produce the one at `from`.
+    Log { from: Position, records: Vec<Bytes> },
+    /// Asks for a [`Request::Release`].
+    StillHolds,
+}
+
+impl ToStandIn {
+    /// The records that it carries.
+    pub fn records_mut(&mut self) -> &mut [Bytes] {
+        match &mut self.0 {
+            Request::Save { records, .. } => records,
+            _ => &mut [],
+        }
+    }
+}
+
+/// The log that a stand-in has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holding {
+    pub runs: Vec<Run>,
+    /// For each epoch, the highest commit position that its records carry.
+    pub commits: Vec<Lsn>,
+}
+
+impl Holding {
+    /// Joins the runs that touch or overlap. Each comes with its highest commit position.
+    pub(super) fn of(parts: impl Iterator<Item = (Run, Lsn)>) -> Self {
+        let mut parts = Vec::from_iter(parts);
+        parts.sort_by_key(|(run, _)| (run.epoch, run.start));
+        let mut holding = Self::default();
+        for (run, commit) in parts {
+            match holding.runs.last_mut() {
+                Some(last) if last.epoch == run.epoch && run.start <= last.end => {
+                    last.end = last.end.max(run.end);
+                }
+                _ => holding.runs.push(run),
+            }
+            match holding.commits.last_mut() {
+                Some(last) if last.epoch == commit.epoch => *last = commit.max(*last),
+                _ => holding.commits.push(commit),
+            }
+        }
+        holding
+    }
+}

@@ -1,0 +1,146 @@
+//! Writes the notes that actives ask for while they have no third disk. One write to the coordinator
+//! covers all of this node's databases that have asked meanwhile.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_replica::{NodeId, NotedCommit};
+use candor_store::{Epoch, Lsn};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::Host;
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+
+/// Longer than a call to the coordinator may take.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds how fast a node fills etcd.
+const MIN_NOTE_INTERVAL: Duration = Duration::from_millis(10);
+/// A note has up to 70 bytes for each of the node's copies. So this keeps it to 140 KB a second.
+const NOTE_INTERVAL_PER_COPY: Duration = Duration::from_micros(500);
+/// In a larger cluster each node waits longer still, so that all together write no more than so many would.
+const MAX_NODES_AT_FULL_RATE: usize = 8;
+
+/// A commit position, as it travels between nodes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub point: Lsn,
+    pub timeline: Epoch,
+}
+
+#[derive(Default)]
+pub(crate) struct CommitNotes {
+    next: Mutex<Batch>,
+    is_wanted: Notify,
+}
+
+#[derive(Default)]
+struct Batch {
+    commits: BTreeMap<DatabaseId, NotedCommit>,
+    /// It is dropped unsent if the write fails.
+    is_noted: watch::Sender<()>,
+}
+
+impl Host {
+    /// Has `writer`, which may be this node, note the position. Returns whether the coordinator has it.
+    pub(crate) async fn note_through(
+        &self,
+        writer: NodeId,
+        database: DatabaseId,
+        commit: NotedCommit,
+    ) -> bool {
+        let (timeline, position) = (commit.timeline, commit.position);
+        let point = Lsn {
+            epoch: timeline,
+            position,
+        };
+        let question = Question::Note([(database, Commit { point, timeline })].into());
+        match writer == self.me() {
+            true => self.note_commit(database, commit).await,
+            false => matches!(
+                timeout(ANSWER_TIMEOUT, self.ask(writer, question)).await,
+                Ok(Response::Echo)
+            ),
+        }
+    }
+
+    /// For an active that cannot reach the coordinator. Only the notes of a database's copies are read.
+    pub(crate) fn note_for_active(&self, commits: BTreeMap<DatabaseId, Commit>, asker: Asker) {
+        if !commits.keys().all(|id| self.0.copies.contains_key(id)) {
+            return self.respond(asker, Response::Nothing);
+        }
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let note = |(id, commit): (_, Commit)| host.note_commit(id, commit.into());
+            let outcomes = join_all(commits.into_iter().map(note)).await;
+            match outcomes.contains(&false) {
+                true => host.respond(asker, Response::Nothing),
+                false => host.respond(asker, Response::Echo),
+            }
+        });
+    }
+
+    /// A coordinator that is known to be down is tried all the same, but not waited for.
+    async fn note_commit(&self, database: DatabaseId, commit: NotedCommit) -> bool {
+        let (notes, unix_seconds) = (&self.0.commit_notes, self.now().unix_seconds);
+        let mut is_noted = {
+            let mut batch = notes.next.lock();
+            let highest = batch.commits.entry(database).or_default();
+            *highest = (*highest).max(NotedCommit {
+                unix_seconds,
+                ..commit
+            });
+            batch.is_noted.subscribe()
+        };
+        notes.is_wanted.notify_one();
+        self.0.coordinator.is_reachable() && is_noted.changed().await.is_ok()
+    }
+
+    pub(crate) fn note_interval(&self) -> Duration {
+        let copies = self.0.copies.values().count() as u32;
+        let crowd = self.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
+        MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies) * crowd
+    }
+}
+
+impl From<Commit> for NotedCommit {
+    fn from(commit: Commit) -> Self {
+        Self {
+            timeline: commit.timeline,
+            position: commit.point.position,
+            unix_seconds: 0,
+        }
+    }
+}
+
+pub(crate) async fn keep_writing(host: Host) {
+    let (notes, coordinator, mut has_failed) = (&host.0.commit_notes, &host.0.coordinator, false);
+    loop {
+        let (batch, began) = (std::mem::take(&mut *notes.next.lock()), Instant::now());
+        if batch.commits.is_empty() {
+            notes.is_wanted.notified().await;
+            continue;
+        }
+        let outcome = coordinator.note_commits(host.me(), &batch.commits).await;
+        match &outcome {
+            Ok(()) => batch.is_noted.send_replace(()),
+            Err(error) => {
+                if !has_failed {
+                    tracing::warn!(%error, "a database has no third disk, and the coordinator takes no note of its mail");
+                }
+                // Those who have come meanwhile stop waiting too.
+                notes.next.lock().is_noted = Default::default();
+            }
+        }
+        has_failed = outcome.is_err();
+        drop(batch);
+        if coordinator.is_etcd() || has_failed {
+            sleep_until(began + host.note_interval()).await;
+        }
+    }
+}

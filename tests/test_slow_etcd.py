@@ -1,0 +1,54 @@
+"""With a node dead, a slow etcd holds a change up for one round trip among three nodes, and for none among more."""
+
+import contextlib
+import statistics
+import time
+
+from harness import mail
+from harness.case import FAILOVER_LIMIT_SECONDS, ClusterCase
+from harness.cluster import address
+from harness.distant import Distant
+from harness.etcd import Etcd
+from harness.lmtp import LmtpError
+from harness.system import wait_until
+
+
+class AfterADeath(ClusterCase):
+    def time_deliveries(self, nodes, round_trip_seconds):
+        """Kills the active. Returns the wait for the first delivery, and the median of some more."""
+        etcd = Etcd(self.folder)
+        self.addCleanup(etcd.kill)
+        etcd.start()
+        distant = Distant(self, int(etcd.url.rpartition(":")[2]))
+        cluster = self.start(etcd=f"http://127.0.0.1:{distant.port}", nodes=nodes, databases=1, users=1)
+        cluster.wait_healthy()
+        active = cluster.node(cluster.databases()[0]["active"])
+        survivor = cluster.others(active)[-1]
+
+        def is_delivered():
+            with contextlib.suppress(LmtpError), contextlib.closing(survivor.lmtp()) as lmtp:
+                lmtp.deliver(address(0), mail.message("timed"))
+                return True
+
+        def wait_for_delivery():
+            began = time.monotonic()
+            wait_until(is_delivered, "a delivery")
+            return time.monotonic() - began
+
+        wait_for_delivery()
+        distant.delay_seconds = round_trip_seconds
+        active.kill()
+        first, *later = (wait_for_delivery() for _ in range(10))
+        self.assertGreater(first, round_trip_seconds, "the failover did not meet the slow etcd")
+        return first, statistics.median(later)
+
+    def test_among_three_nodes_mail_flows_in_time_and_each_change_waits_once(self):
+        first, later = self.time_deliveries(3, 0.34)
+        self.assertLess(first, FAILOVER_LIMIT_SECONDS)
+        self.assertLess(later, 1.5 * 0.34)
+
+    def test_among_four_nodes_no_change_waits(self):
+        self.assertLess(self.time_deliveries(4, 0.2)[1], 0.15)
+
+    def test_among_eight_nodes_no_change_waits(self):
+        self.assertLess(self.time_deliveries(8, 0.2)[1], 0.15)

@@ -1,0 +1,137 @@
+"""From four nodes on, a node without a copy saves the mail in place of a passive that is late or out."""
+
+import contextlib
+import shutil
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.system import in_parallel, wait_until
+from test_moves import Moves
+from test_two_liars import record
+
+USER, PRECIOUS = address(0), mail.message("precious", 60_000)
+
+
+class StandIns(Moves, ClusterCase):
+    uses_etcd = True
+
+    def prepare(self, nodes, **options):
+        self.start(nodes=nodes, databases=1, users=1, cache_mib=4, faulty_disks=True, **options).wait_healthy()
+        self.holder, (self.acker, self.third) = self.active(), self.passives()
+        wait_until(lambda: len(self.stand_ins()) == min(2, nodes - 3), "the stand-ins")
+
+    def stand_ins(self):
+        return [self.cluster.node(id) for id in record(self.etcd).get("stand_ins", [])]
+
+    def held_bytes(self, node):
+        return sum(path.stat().st_size for path in node.data.glob("stand-in/*"))
+
+    def drop_the_third(self):
+        self.third.kill()
+        wait_until(lambda: record(self.etcd)["ackers"] == [self.acker.id], "the ackers")
+
+    def deliver(self, message=PRECIOUS):
+        with contextlib.closing(self.holder.lmtp()) as lmtp:
+            lmtp.deliver(USER, message)
+
+    def forget_mail_and_crash(self):
+        """With etcd down, both copies that are left forget a message. Then every node crashes."""
+        self.etcd.kill()
+        for node in (self.holder, self.acker):
+            node.fault("start-cache-fault")
+        self.deliver()
+        for step in ("pause", "kill"):
+            for node in self.cluster.others(self.third):
+                getattr(node, step)()
+        self.etcd.start()
+
+    def start_all_but(self, *absent):
+        in_parallel(lambda node: node.start(), [it for it in self.cluster.nodes if it not in absent])
+
+    def assert_keeps_the_mail(self):
+        with contextlib.closing(self.active().imap(USER)) as session:
+            self.assertIn(PRECIOUS, map(mail.without_trace, session.bodies().values()))
+
+    def await_reason(self, words):
+        wait_until(lambda: words in str(self.cluster.databases()[0].get("reason")), self.cluster.summary)
+
+    def test_among_four_nodes_two_disks_that_forget_lose_nothing_and_need_no_operator(self):
+        self.prepare(4)
+        self.drop_the_third()
+        self.forget_mail_and_crash()
+        self.start_all_but(self.third)
+        self.assert_keeps_the_mail()
+
+    def test_among_nine_nodes_the_stand_in_that_has_the_mail_is_waited_for(self):
+        self.prepare(9)
+        self.drop_the_third()
+        self.forget_mail_and_crash()
+        holders = [node for node in self.stand_ins() if self.held_bytes(node) > len(PRECIOUS) / 2]
+        self.assertTrue(holders)
+        self.start_all_but(self.third, *holders)
+        self.await_reason("only these nodes can tell")
+        in_parallel(lambda node: node.start(), holders)
+        self.assert_keeps_the_mail()
+
+    def test_a_stand_in_goes_on_after_its_files_were_deleted(self):
+        self.prepare(4)
+        self.drop_the_third()
+        self.deliver(mail.message("earlier"))
+        [stand_in] = self.stand_ins()
+        self.assertGreater(self.held_bytes(stand_in), 0)
+        shutil.rmtree(stand_in.data / "stand-in")
+        self.forget_mail_and_crash()
+        self.start_all_but(self.third)
+        self.assert_keeps_the_mail()
+
+    def test_safe_to_stop_and_remove_refuse_the_stand_in_of_a_copy_that_is_out(self):
+        self.prepare(4)
+        [stand_in] = self.stand_ins()
+        self.assertEqual(self.cluster.command("node safe-to-stop", stand_in.id).returncode, 0)
+        self.drop_the_third()
+        for verb, words in (("safe-to-stop", "its last stand-in"), ("remove", "is a stand-in of database 0")):
+            ended = self.cluster.command(f"node {verb}", stand_in.id)
+            self.assertNotEqual(ended.returncode, 0)
+            self.assertIn(words, ended.stdout + ended.stderr)
+
+    def test_a_frozen_passive_is_stood_in_for_and_the_files_are_emptied_once_it_is_back(self):
+        self.prepare(4)
+        [stand_in] = self.stand_ins()
+        self.etcd.kill()
+        self.third.pause()
+        self.deliver()
+        self.assertGreater(self.held_bytes(stand_in), len(PRECIOUS) / 2)
+        self.third.resume()
+        wait_until(lambda: self.held_bytes(stand_in) == 0, "the stand-in to drop its log")
+
+    def test_mail_waits_while_no_third_disk_and_no_etcd_answers(self):
+        self.prepare(4)
+        [stand_in] = self.stand_ins()
+        self.etcd.kill()
+        for node in (self.third, stand_in):
+            node.pause()
+
+        def resume_once_it_waits():
+            def reason():
+                return str(self.holder.status()["databases"][0].get("reason"))
+
+            wait_until(lambda: "a third disk" in reason(), reason)
+            order.append("resumed")
+            stand_in.resume()
+
+        def deliver():
+            self.deliver()
+            order.append("saved")
+
+        order = []
+        in_parallel(lambda step: step(), [deliver, resume_once_it_waits])
+        self.assertEqual(order, ["resumed", "saved"])
+
+    def test_a_stand_in_that_dies_or_is_drained_is_replaced(self):
+        self.prepare(7)
+        dead, drained = self.stand_ins()
+        dead.kill()
+        self.holder.admin("POST", f"/v1/nodes/{drained.id}/drain")
+        others = {node.id for node in self.strangers()} - {dead.id, drained.id}
+        wait_until(lambda: {node.id for node in self.stand_ins()} == others, "other stand-ins")
