@@ -46,6 +46,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [The failover rule](failover-rule.md) | For each acker, a trusted one of it and the old active, or both |
+| [One commit rule](one-commit-rule.md) | A reply needs three disks, and a stand-in saves log for a passive that is late or out |
 | [The coordinator](coordinator.md) | etcd, and a built-in stand-in |
 | [A full coordinator](a-full-coordinator.md) | No worse than a dead one |
 | [A restored coordinator](a-restored-coordinator.md) | How a restore is noticed |
