@@ -48,3 +48,13 @@ so another active came at once, and the mail was set aside all the same. And the
 Without a list nothing tells those two apart, so a fix would stop both. It was not kept.
 
 The test is `a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_too`, which is expected to fail. A wiped etcd leaves a record without a list too, and has no test of its own.
+
+## A record without a list
+
+That attempt has now been kept, with what it lacked: a failover waits for the third copy's word in every database that has been forced or restored. A record without a list knew no other timeline, and the test above passes.
+
+The price is the one that we had refused: a database that was forced twice in the right order also stops, if its list is gone and a copy returns with mail from the first time. Nothing tells the two cases apart, and in one of them going on hides confirmed mail.
+Writing the list into the log would spare that stop after a wipe of etcd. It would not help with the forcings of earlier releases, and would lose no less mail, so it was not built.
+
+**What no design can order.** Two forcings share no node, no archive answers, and etcd goes back unseen between them. Then neither had any input from the other. Swap the order in which they ran, and set the clocks so that each reads what it read before:
+all bytes are the same. So nothing can tell which is the later. Their copies meet only once one side holds the record, and the other side's are set aside with an alarm, never deleted. Nobody else has checked this yet.

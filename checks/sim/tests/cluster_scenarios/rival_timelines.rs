@@ -44,18 +44,12 @@ fn a_copy_with_a_forcing_that_the_database_never_knew_is_set_aside_only_on_an_or
         force_twice(&mut cluster, [emptied, kept]);
         cluster.start(rival);
         cluster.run_for(15 * SECOND);
-        assert_eq!(cluster.set_aside(rival).count(), 0);
-        let waiting = cluster.status(kept).unwrap().waiting;
-        assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::TwoTimelines));
-        cluster.force(&cluster.loss().unwrap());
-        assert!(cluster.run_until(30 * SECOND, |it| it.set_aside(rival).count() == 1));
-        cluster.await_health();
+        settle_by_forcing(&mut cluster, kept, rival);
     });
 }
 
-// Known issue, expected to fail: that release's record does not say which timelines it knew.
+/// That release's record does not say which timelines it knew.
 #[test]
-#[should_panic(expected = "it was set aside unasked")]
 fn a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_too() {
     let (mut cluster, [emptied, kept, rival]) = super::forcing::start(0);
     cluster.judge_by_clients_alone();
@@ -71,6 +65,16 @@ fn a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_to
     cluster.run_for(15 * SECOND);
     let is_kept = cluster.set_aside(rival).count() == 0;
     assert!(is_kept, "it was set aside unasked");
+    settle_by_forcing(&mut cluster, kept, rival);
+}
+
+fn settle_by_forcing(cluster: &mut Cluster, kept: NodeId, rival: NodeId) {
+    assert_eq!(cluster.set_aside(rival).count(), 0);
+    let waiting = cluster.status(kept).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::TwoTimelines));
+    cluster.force(&cluster.loss().unwrap());
+    assert!(cluster.run_until(30 * SECOND, |it| it.set_aside(rival).count() == 1));
+    cluster.await_health();
 }
 
 #[test]

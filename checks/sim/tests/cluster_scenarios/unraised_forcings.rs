@@ -32,7 +32,11 @@ fn force_twice_apart(cluster: &mut Cluster, seconds: i64) -> [NodeId; 3] {
     NODES
 }
 
-fn upgrade(force: fn(&mut Cluster) -> [NodeId; 3], harm_coordinator: fn(&mut Cluster)) {
+/// Returns one of the forced copies and their timeline, 30 s after all nodes have started.
+fn start_upgraded(
+    force: fn(&mut Cluster) -> [NodeId; 3],
+    harm_coordinator: fn(&mut Cluster),
+) -> (Cluster, NodeId, candor_store::Epoch) {
     let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
     Sabotage::set(Some(Sabotage::KeepPlacementNumber));
     let [_, one, other] = force(&mut cluster);
@@ -46,6 +50,11 @@ fn upgrade(force: fn(&mut Cluster) -> [NodeId; 3], harm_coordinator: fn(&mut Clu
     MACHINES.into_iter().for_each(|node| cluster.start(node));
     cluster.set_load(false);
     cluster.run_for(30 * SECOND);
+    (cluster, one, timeline)
+}
+
+fn upgrade(force: fn(&mut Cluster) -> [NodeId; 3], harm_coordinator: fn(&mut Cluster)) {
+    let (mut cluster, one, timeline) = start_upgraded(force, harm_coordinator);
     let active = cluster.active().expect("it waits");
     assert_eq!(
         cluster.replica(active).store().timeline(),
@@ -71,9 +80,17 @@ fn the_forced_copies_go_on_though_the_coordinator_went_back_unseen() {
     );
 }
 
+/// That release's record does not say that the second forcing came later.
 #[test]
-fn copies_on_a_forgotten_timeline_yield_to_them() {
-    upgrade(force_twice, |_| {});
+fn copies_on_a_forgotten_timeline_yield_to_them_on_an_operators_word() {
+    let (mut cluster, one, timeline) = start_upgraded(force_twice, |_| {});
+    let waiting = cluster.status(one).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::TwoTimelines));
+    cluster.force(&cluster.loss().expect("it waits"));
+    cluster.run_for(30 * SECOND);
+    let store = cluster.replica(cluster.active().expect("it waits")).store();
+    assert!(store.end_of_epoch(timeline).is_some(), "taken back");
+    assert_delivers_within(&mut cluster, one, 3 * SECOND);
 }
 
 /// Whichever clock was ahead, the copies find the same at the upgrade, so no rule can choose.

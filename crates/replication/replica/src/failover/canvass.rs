@@ -177,7 +177,8 @@ impl Canvass {
         // After a forcing, that copy may hold a rival timeline.
         let is_unheard = |node| cx.up.contains(&node) && !heard.contains_key(&node);
         let awaits_third = (known.epoch.0.saturating_sub(known.published_epoch.0) >= 2
-            || known.earlier_timelines.is_some())
+            || known.earlier_timelines.is_some()
+            || known.published_epoch.starts_timeline(Epoch(0)))
             && cx.since(self.began) < ANNOUNCE_EVERY
             && claim.placement().voters().any(is_unheard);
         if cx.since(since) >= delay && !awaits_third && cx.coordinator.proposal().is_none() {

@@ -44,8 +44,8 @@ impl Assignment {
             || Sabotage::OrderTimelinesByNumber.is_on()
     }
 
-    /// A record without the list was made anew from all copies' logs, or by an earlier release's forcing.
+    /// A record without the list knew no other: it was made anew from the copies' logs, or by an earlier release's forcing.
     pub(crate) fn never_knew(&self, timeline: Epoch) -> bool {
-        self.earlier_timelines.is_some() && !self.descends_from(timeline)
+        !self.descends_from(timeline)
     }
 }

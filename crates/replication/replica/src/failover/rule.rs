@@ -379,6 +379,7 @@ mod tests {
         let awaited_after = |noted, published, logs: [&Standing; 3]| {
             let claim = Assignment {
                 published_epoch: Epoch(published),
+                earlier_timelines: Some([Epoch(low)].into()),
                 ..Assignment::new([0, 1, 2].map(NodeId).into())
             };
             let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
