@@ -162,6 +162,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
 | [Removing a node](removing-on-evidence.md) | It searches its own disks, or the operator gives them up |
 | [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
+| [A timeline opens with one record](timeline-record.md) | Its floor applies when a folder is read, and no account is written |
 | [What the fixes since 0.3.0 cost](what-the-fixes-cost.md) | About a quarter of the operations a second |
 | [Leads that nobody has followed](leads-not-followed.md) | None is shown to be a bug |
 

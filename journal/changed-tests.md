@@ -465,6 +465,7 @@ Nobody else has checked these.
 | The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint |
 | A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers |
 | The invariant that jobs await only uncommitted changes also allows those that await a checkpoint in place of a twin | That wait is new |
+
 ## The commit rule
 
 **Nobody else has checked these yet.** [one-commit-rule.md](one-commit-rule.md) has the design.
@@ -479,3 +480,16 @@ Nobody else has checked these.
 | `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum |
 | `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside |
 | `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed |
+
+## Timeline records, and orders that are saved first
+
+Not yet checked by someone else.
+
+| change | why |
+|---|---|
+| `a_name_whose_account_every_disk_forgot_has_a_floor` is expected to fail | **Less strict.** It demanded a floor for every name after any restart of all nodes, against promise 145: [the argument](bugs/names-without-a-record-had-no-floor.md#a-restart-is-no-sign-of-a-holder) |
+| `an_account_whose_folders_were_on_a_lost_page_is_raised_once_that_is_back` is replaced by `opening_and_confirming_write_to_no_account_and_raise_them_all` | It was expected to fail, and drove the write that level 6 no longer makes. **Narrower:** the new test shows that no account's page is written, and loses none |
+| Tests that force with an empty copy among three nodes confirm the accounts before they log in | Those logins now wait. `test_orders_saved_first` shows why |
+| `test_an_account_waits_if_it_gets_a_name_back_that_was_freed`, and `test_an_account_that_is_left_without_a_name_holds_up_the_confirmation` under a new name, expect the rename to be repeated | They expected a suspension and a refusal. The freed name still lets nobody in |
+| The simulator's `copies_on_a_forgotten_timeline_yield_to_them` expects a wait, forces, and then expects the same timeline | To the copies, that run equals one in which going on hides the latest mail: [why](bugs/earlier-forcing-outranked-a-later-one.md#a-record-without-a-list) |
+| `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later` gives its record a list of earlier timelines | A record without one now waits |

@@ -44,6 +44,29 @@ A restored cluster has a new etcd, so only the archive can tell.
 - Every restore compares each restored account with each other log in the archive: [which, and how](bugs/restores-missed-later-orders.md). `candor restore` leaves the notes in the data folders.
 - In a fleet the node that restores a database compares it, and gives etcd the notes before it seals the copies. `candor init` could have done it, but one machine would then read every database's log.
 
+## Saving an order first
+
+A note was made after its order, since it names the order's commit. So an order could be in force with no note anywhere but on the nodes that a forcing then lost. A rename had no note at all.
+
+From level 6 an order is first saved as *begun*, in etcd or else on a majority of the nodes. Its note replaces that entry afterwards. A forcing reads etcd and asks all nodes, and takes each entry that is still open for undone.
+
+| where an order may be saved | verdict |
+|---|---|
+| Only in etcd | No lockout while etcd is away |
+| In etcd, or on all three nodes of the database | A forcing needs only one of them. But no lockout while etcd and any one node are away |
+| **In etcd, or on a majority** | Built. If the nodes that do not answer the forcing are a majority, all logins wait |
+
+The others were only reasoned about. A node with an empty copy does not count as answering. So the usual forcing among three nodes, with one old copy and one empty, now makes all logins wait for `confirm-accounts`.
+To the one node that is left, that looks just like two nodes that lost it and etcd, took a lockout, and were lost themselves. `test_orders_saved_first` does exactly that.
+
+The lockout still gets 503 while etcd is away. A majority can lose its files unseen, as when disks come back old, and a confirmed order should not rest on that.
+
+**Renames.** Each of the two writes is saved for its own database. `confirm-accounts` repeats an undone one, but deletes no earlier owner of the name. Until the operator does, mail for that name waits.
+
+**Cost.** One more call to the database, and one more write to etcd, for each order. Orders that come together share that write. It was not timed.
+
 ## What is left
 
-An order that got 503 is in force, but a forcing, or a restore for `candor dev`, can undo it unseen. Its answer says so.
+A restore for `candor dev` can undo an order that got 503 because the archive was away. The archive is then the same as that of a cluster which was lost a moment before the order.
+So either each such restore makes all logins wait, or no lockout works while the archive is away. The first is what real hosts get. `candor dev` is documented to serve a restored folder at once, and the second would let an outage of the archive keep an intruder in.
+Nobody else has checked this argument yet.

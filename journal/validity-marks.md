@@ -17,7 +17,7 @@ A migration also waits until the archive has it. For the other jumps the next up
 
 **The floor** is the mark plus what the new timeline adds. A forcing first copies the mark to a second field, and only that one makes floors. Otherwise a later migration would renumber accounts that apps had seen since.
 
-**Raising.** Until `confirm-accounts`, a login, transfer or rename first raises its account. That command then raises the rest, and a growth waits for it. So nothing new is stored in a database, and it works after a restore to any level.
+**Raising,** at level 5. Level 6 [applies the floor when reading](timeline-record.md) instead. Until `confirm-accounts`, a login, transfer or rename first raises its account. That command then raises the rest, and a growth waits for it. So nothing new is stored in a database, and it works after a restore to any level.
 It can be repeated: a folder is either above the floor, or shows its source's value, which only a migration in this timeline gives it.
 
 **Cost.** In a cluster with a mark, each login before the confirmation takes a read of etcd and a commit, and the confirmation takes one or two commits for each account. An account that was never used gets a page.
@@ -30,4 +30,4 @@ The first migration, and any with a higher value, needs etcd. Each node's first 
   But the mark raises every account. With 4.0 billion, the floor after a forcing, a growth's mark and a second forcing was 2³² − 1, which leaves no value for anybody's folders.
   Each such round takes 244 million, so a bound in between only gives up that room for a part of the range.
   So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
-- An account is not raised if [its folders' records are on a lost page](bugs/quarantined-accounts-uidvalidity-fell.md), nor an unused one on a full disk.
+- At level 5, an account is not raised if [its folders' records are on a lost page](bugs/quarantined-accounts-uidvalidity-fell.md), nor an unused one on a full disk.

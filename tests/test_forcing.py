@@ -127,6 +127,7 @@ class DeadNodes(ForcingCase):
         self.idler.socket.sendall(b"i IDLE\r\n")
         self.force_on("--all")
         new = self.deliver(self.b, "new")
+        self.confirm_accounts()
         self.assert_inbox(self.c, self.kept + new)
         self.c.imap(USER).ok("CREATE Lost")
         self.assertGreater(min(self.validity(self.c), self.validity(self.c, "Lost")), max(self.seen))
@@ -148,6 +149,7 @@ class DeadNodes(ForcingCase):
     def test_the_dead_node_returns_amid_a_failover_and_harms_nothing(self):
         self.lose_newest_mail()
         self.force_on()
+        self.confirm_accounts()
         expected = self.kept + self.deliver(self.b, "new")
         validity = self.validity(self.b)
         wait_until(lambda: self.b.copies()[0]["state"] == "healthy", self.cluster.summary)
@@ -183,6 +185,7 @@ class DeadNodes(ForcingCase):
     def lose_a_page_that_was_set_aside(self, is_put_back):
         self.lose_newest_mail()
         self.force_on()
+        self.confirm_accounts()
         self.a.start()
         folder = self.assert_set_aside_with(self.a, self.lost)
         self.assert_copies_identical()
@@ -226,6 +229,7 @@ class DeadNodes(ForcingCase):
             node.start()
         wait_until(lambda: "two data folders" in self.force(0).stdout, self.cluster.summary)
         self.force_on()
+        self.confirm_accounts()
         expected += self.deliver(a, "new", 1)
         for node in (a, b):
             self.cluster.wait_healthy()

@@ -1,8 +1,10 @@
 """A rename writes to two databases, and a forcing may undo one of them."""
 
+import contextlib
 import shutil
 from collections.abc import Callable
 
+from harness import mail
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import address
@@ -38,7 +40,7 @@ class Forced(AccountSteps, ClusterCase):
         self.assertEqual(self.login_result(new), "OK")
         self.assert_taken(new)
 
-    def test_an_account_that_is_left_without_a_name_holds_up_the_confirmation(self) -> None:
+    def test_a_rename_of_which_both_records_are_undone_is_repeated(self) -> None:
         self.start(databases=2, users=16).wait_healthy()
         users = list(map(address, range(16)))
         old = next(it for it in users if self.cluster.database_of(it) == 0)
@@ -53,9 +55,7 @@ class Forced(AccountSteps, ClusterCase):
             self.add_account(old)
 
         self.undo(1, pass_the_name_on)
-        self.assertIn(f"{first_address} (once {old})", self.refusal("database confirm-accounts", 1))
-        self.order("user rename", first_address, new)
-        self.order("database confirm-accounts", 1)
+        self.assertIn(f"{first_address} is named {new} again", self.order("database confirm-accounts", 1))
         self.assertEqual([self.login_result(it) for it in (old, new)], ["OK", "OK"])
         names = self.order("user list").split()
         self.assertCountEqual(names, set(users) - {first_address})
@@ -66,10 +66,31 @@ class Forced(AccountSteps, ClusterCase):
             next(it for it in map(address, range(8)) if self.cluster.database_of(it) == database) for database in (0, 1)
         )
         self.undo(0, lambda: (self.order("user delete", name), self.order("user rename", first_address, name)))
+        self.assert_mail_waits(name)
         self.assertIn(f"{first_address} (once {name})", self.refusal("database confirm-accounts", 0))
         self.order("user delete", name)
         self.order("database confirm-accounts", 0)
         self.assertEqual(self.login_result(name), "OK")
+        self.send(name, "for its new owner")
+
+    def test_mail_for_a_name_that_has_gone_back_waits_until_the_rename_is_repeated(self) -> None:
+        self.start(databases=1, users=3).wait_healthy()
+        name, first_address, bystander = map(address, range(3))
+        self.undo(0, lambda: (self.order("user delete", name), self.order("user rename", first_address, name)))
+        self.assert_mail_waits(name)
+        self.send(bystander, "it does not wait")
+        self.assertIn(f"undid the rename of {first_address} to {name}", self.refusal("database confirm-accounts", 0))
+        self.order("user delete", name)
+        self.order("database confirm-accounts", 0)
+        self.send(name, "for its new owner")
+        with contextlib.closing(self.cluster.living().imap(name)) as session:
+            self.assertEqual(session.status("INBOX", "MESSAGES")["MESSAGES"], 1)
+        self.assertEqual(self.login_result(first_address), "AUTHENTICATIONFAILED")
+
+    def assert_mail_waits(self, name: str) -> None:
+        for node in self.cluster.nodes:
+            with contextlib.closing(node.lmtp()) as lmtp, self.assertRaisesRegex(Exception, "451"):
+                lmtp.deliver(name, mail.message("disputed"))
 
     def assert_taken(self, name: str) -> None:
         self.assertIn("exists", self.refusal("user add", name, "--password", "another"))

@@ -318,6 +318,23 @@ class Fleet(LockoutCase):
         files = [node.data / "undone-orders" for node in self.cluster.nodes]
         wait_until(lambda: not any(it.exists() for it in files), "the nodes to forget the restore")
 
+    def test_so_it_does_once_only_the_database_itself_has_them(self) -> None:
+        before = self.archived_moment()
+        self.change_password(ANN)
+        self.replace_by_fleet(before)
+        self.assertEqual(self.login_result(ANN), "UNAVAILABLE")
+        # An export opens the timeline, if the nodes have not yet done so by themselves.
+        node = self.cluster.living()
+        candor("user", "export", BOB, self.folder / "exported", "--config", node.entry["config"]).check_returncode()
+        for node in self.cluster.nodes:
+            node.kill()
+            # The nodes that copies move to have no such file.
+            (node.data / "undone-orders").unlink()
+        self.cluster.etcd.wipe()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assertIn(f"{ANN} is now suspended", self.confirm())
+
     def test_that_holds_for_more_orders_than_fit_into_one_record(self) -> None:
         def give_all(password: str) -> None:
             self.cluster.living().admin("PUT", "/v1/test-users", {"addresses": names, "password": password})

@@ -78,8 +78,10 @@ class Forced(AccountSteps, SetAsideCase):
         self.order("user rename", CHANGED, name)
         self.lose_and_force(lambda: (self.order("user rename", name, CHANGED), self.order("alias delete", name)))
         self.assertEqual(self.login_result(name), "UNAVAILABLE")
-        self.assertIn(f"rename from {name}", self.order("database confirm-accounts", "--all"))
-        self.assertEqual(self.login_result(name), "CONTACTADMIN")
+        said = self.order("database confirm-accounts", "--all")
+        self.assertIn(f"{CHANGED} is named {CHANGED} again", said)
+        self.assertNotIn("suspended", said)
+        self.assertEqual([self.login_result(it) for it in (name, CHANGED)], ["AUTHENTICATIONFAILED", "OK"])
 
     def test_a_new_password_makes_up_for_an_undone_revocation(self) -> None:
         made = self.cluster.living().admin("POST", f"/v1/users/{REVOKED}/app-passwords", {"name": "phone"})

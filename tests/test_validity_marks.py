@@ -1,6 +1,7 @@
 """A folder name's UIDVALIDITY rises although a forcing or a restore undoes the only record of its last one."""
 
 import contextlib
+import re
 import shutil
 
 from harness.accounts import AccountSteps, maildir
@@ -137,3 +138,34 @@ class Restored(ArchiveCase, Migrations):
         with contextlib.closing(self.cluster.living().imap(ANN)) as session:
             for command in commands:
                 self.assertEqual(session.run(command).status, "OK")
+
+
+class Floor(ArchiveCase, Migrations):
+    def restore_to_before_the_migrations(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
+        self.flush()
+        before = moment()
+        self.migrate_all()
+        self.flush()
+        self.cluster = self.restore("earlier", "--at", before)
+
+    def test_an_export_before_any_login_or_confirmation_has_the_raised_value(self) -> None:
+        self.restore_to_before_the_migrations()
+        exported = self.folder / "exported"
+        self.order("user export", ANN, exported)
+        [validity] = re.findall(r" V(\d+) ", (exported / "dovecot-uidlist").read_text())
+        self.assertGreater(int(validity), HIGH)
+        self.assertEqual(self.validity(ANN), int(validity))
+
+
+class Restarted(AccountSteps, ClusterCase):
+    def test_a_rename_keeps_the_values_after_a_crash_of_all_nodes(self) -> None:
+        cluster = self.start(databases=1, users=1)
+        cluster.wait_healthy()
+        self.send(ANN, "before")
+        before = self.validity(ANN)
+        in_parallel(lambda node: node.kill(), cluster.nodes)
+        in_parallel(lambda node: node.start(), cluster.nodes)
+        cluster.wait_healthy()
+        self.order("user rename", ANN, LATE)
+        self.assertEqual(self.validity(LATE), before)

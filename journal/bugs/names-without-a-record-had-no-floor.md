@@ -23,3 +23,13 @@ In such clusters a rename renumbers the folders of an older account.
 
 **Tests.** `a_name_whose_account_a_forcing_undid_has_a_floor`, `a_new_account_is_above_one_of_another_database_that_gave_up_its_name_at_level_4`,
 `a_name_that_may_have_been_freed_at_level_4_has_a_floor`, `a_name_whose_account_every_disk_forgot_has_a_floor`, `test_validity_marks.Upgraded`.
+
+## A restart is no sign of a holder
+
+The floor after a skip was a mistake. Every restart of all nodes skips, so from then on each rename changed all UIDVALIDITYs, even to a name that nobody ever had. It has been removed.
+
+The case that it covered needs an account whose creation is confirmed, whose mail an app sees, and of which then no disk, node or etcd has a trace. With any trace the database waits, and the forcing gives every name a floor.
+Take that run, and one in which the account was never made. Both leave the same bytes everywhere. In the second a rename must keep its values, so it keeps them in the first.
+Saving each creation in further places only moves the argument to those places. Nobody else has checked this yet.
+
+`a_name_whose_account_every_disk_forgot_has_a_floor` is now expected to fail, beside `a_skip_gives_no_floor_to_a_name_that_nobody_has_had`.

@@ -12,7 +12,9 @@
 
 **Test.** `an_account_that_has_lost_a_message_is_raised_and_stays_quarantined`.
 
-## Still open
+## What was left
+
+Level 6 has closed this, by [a floor that applies when reading](../timeline-record.md). The test below went with it.
 
 The change is refused if the lost page holds those records, or if the quarantine has stopped a long change half way. If the accounts are confirmed before that page is back, the value stays low:
 `an_account_whose_folders_were_on_a_lost_page_is_raised_once_that_is_back`. That is the attempt above, failing.

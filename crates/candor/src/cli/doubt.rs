@@ -4,9 +4,12 @@ use anyhow::ensure;
 pub use candor_admin_api::doubt::ADVICE;
 use candor_admin_api::doubt::AccountsInDoubt;
 use candor_process::say;
+use futures_util::{StreamExt, stream};
 use reqwest::Method;
 
 use super::client::Client;
+
+const DATABASES_AT_ONCE: usize = 32;
 
 /// Without `databases`, all that are in doubt.
 pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result<()> {
@@ -24,9 +27,24 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
         true => databases.extend(doubt.databases.iter().map(|id| id.0)),
         false => doubt.unknown.clear(),
     }
-    for id in databases {
+    let confirm = async |id: u32| {
         let path = ["databases", &id.to_string(), "confirm-accounts"];
-        client.change(Method::POST, &path, &()).await?;
+        (id, client.change(Method::POST, &path, &()).await)
+    };
+    let mut outcomes = stream::iter(databases)
+        .map(confirm)
+        .buffered(DATABASES_AT_ONCE);
+    let mut failures = Vec::new();
+    while let Some((id, outcome)) = outcomes.next().await {
+        if let Err(error) = outcome {
+            failures.push(format!("database {id}: {error:#}"));
+            continue;
+        }
+        for (_, account, name) in doubt.renames.iter().filter(|it| it.0.0 == id) {
+            say(format_args!(
+                "{account} is named {name} again, since a forcing undid that rename"
+            ));
+        }
         for undone in doubt.undone.iter().filter(|it| it.database.0 == id) {
             let state = if undone.is_hold { "held" } else { "suspended" };
             let (account, order) = (&undone.account, &undone.order);
@@ -53,6 +71,7 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
             "database {id} refuses mail for unknown addresses again"
         ));
     }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     let unknown = Vec::from_iter(doubt.unknown.iter().map(|id| id.0));
     ensure!(unknown.is_empty(), "databases {unknown:?} did not answer");
     Ok(())

@@ -44,6 +44,9 @@ pub struct AccountsInDoubt {
     /// The accounts of which a restore could not tell whether they lack an order. Confirming opens them.
     #[serde(default)]
     pub uncertain: Vec<(DatabaseId, String)>,
+    /// The renames that a forcing has undone, each with the first address and the name. Confirming repeats them.
+    #[serde(default)]
+    pub renames: Vec<(DatabaseId, String, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +79,8 @@ impl UndoneOrder {
                 Safeguard::Deletion => "deletion".into(),
                 Safeguard::LegalHold => "legal hold".into(),
                 Safeguard::GivenUpName(name) => format!("rename from {name}"),
+                Safeguard::NewName(name) => format!("rename to {name}"),
+                Safeguard::TakenBy(account) => format!("rename of {account}"),
                 Safeguard::Unknown => "unknown order".into(),
             },
         }
@@ -104,12 +109,19 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
         let has_unknown = !unknown.is_empty();
         found.uncertain.extend(unknown);
         (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
+        let renames = admin.undone_renames(id, &undone).await.unwrap_or_default();
+        (found.renames).extend(
+            (renames.iter()).map(|(it, name)| (id, it.first_address.to_string(), name.to_string())),
+        );
         let (notes, mut lacks) = (Vec::from_iter(undone.all_notes()), Vec::new());
         for some in notes.chunks(ACCOUNTS_AT_ONCE) {
             lacks.extend(join_all(some.iter().map(|it| find_lack(&admin, id, &undone, it))).await);
         }
         for (note, lack) in notes.into_iter().zip(lacks) {
-            if !matches!(lack, Ok(Lack::Nothing)) {
+            // Confirming takes that name away again, and so suspends nobody.
+            let is_renamed_again = matches!(&note.safeguard, Safeguard::GivenUpName(old)
+                if renames.iter().any(|(it, new)| it.first_address.as_str() == note.account && new.as_str() != old));
+            if !matches!(lack, Ok(Lack::Nothing)) && !is_renamed_again {
                 let lacks_account = matches!(lack, Ok(Lack::OrderAndAccount));
                 found
                     .undone
@@ -149,6 +161,7 @@ pub(super) async fn confirm(
         return Ok(StatusCode::NO_CONTENT);
     }
     admin.put_names_back(database).await?;
+    admin.repeat_saved_renames(database).await?;
     admin.repeat_undone_renames(database).await?;
     admin.require_names(database).await?;
     admin.put_spelling_notes_back(database).await?;
@@ -212,7 +225,7 @@ async fn find_lack(
     undone: &Safeguards,
     note: &SafeguardNote,
 ) -> Result<Lack, ApiError> {
-    if note.safeguard == Safeguard::Unknown {
+    if note.safeguard == Safeguard::Unknown || note.safeguard.is_of_rename() {
         return Ok(Lack::Nothing);
     }
     let address = note.account.parse()?;
@@ -222,16 +235,11 @@ async fn find_lack(
     }
     // No password opens an alias.
     let binds_alias = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
-    let ended_deleted = undone.all_notes().any(|it| {
-        it.account == note.account
-            && it.safeguard == Safeguard::Deletion
-            && it.commit >= note.commit
-    });
     Ok(match meaning {
         Meaning::FirstAddress(account) if revokes_nothing(note, &account) => Lack::Nothing,
         Meaning::FirstAddress(account) if is_renamed_again(note, &account) => Lack::Nothing,
         Meaning::FirstAddress(account) => Lack::Order(Box::new(account)),
-        _ if ended_deleted || note.is_for_name() => Lack::Nothing,
+        _ if undone.has_later_deletion(note) || note.is_for_name() => Lack::Nothing,
         Meaning::Unused => Lack::OrderAndAccount,
         Meaning::Alias(_, account) if binds_alias => {
             match has_order(admin, &account, note).await? {

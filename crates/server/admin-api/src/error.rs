@@ -45,6 +45,10 @@ pub enum ApiError {
     )]
     OrderUnnoted(DatabaseId),
     #[error(
+        "nothing was changed. While etcd is away, this order needs its database and a majority of the nodes. Try again once they or etcd are back"
+    )]
+    OrderUnsaved,
+    #[error(
         "the order is in force, but the archive lacks it, so a restore could undo it unseen. Repeat it once `candor archive flush` succeeds. A repeat that finds nothing left to delete or revoke confirms it too"
     )]
     OrderUnarchived,
@@ -200,6 +204,7 @@ impl IntoResponse for ApiError {
             | Self::PreferenceUnrecorded(_)
             | Self::RevocationUnsaved
             | Self::OrderUnnoted(_)
+            | Self::OrderUnsaved
             | Self::OrderUnarchived
             | Self::RemovalUnsaved(..)
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -22,7 +22,10 @@ impl Admin {
         loss: &Loss,
     ) -> Result<(), ApiError> {
         let run = self.coordinator.present_run().await?;
+        let unsaved = self.host().gather_unsaved_orders(forced).await;
         let doubt = |noted: &mut Safeguards| {
+            noted.merge(&unsaved);
+            noted.give_up_open_orders(loss.published_epoch.max(loss.kept_epoch));
             if noted.complete_during != Some(run) {
                 noted.merge(&Safeguards::unknown());
             }

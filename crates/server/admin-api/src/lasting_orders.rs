@@ -8,7 +8,7 @@ use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::{Host, SAFEGUARDS_LEVEL};
 use candor_login::Meaning;
-use candor_mail::{Address, Change, CommitPoint};
+use candor_mail::{Address, Change, CommitPoint, Refusal};
 use candor_replica::NodeId;
 use candor_store::Lsn;
 use futures_util::future::select_all;
@@ -21,6 +21,14 @@ pub const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
 
 impl Admin {
+    /// Says why an order that must be saved first may have been refused.
+    pub(crate) fn explain_refused_order(&self, refusal: Refusal) -> ApiError {
+        match refusal {
+            Refusal::Unavailable if !self.coordinator.is_reachable() => ApiError::OrderUnsaved,
+            other => other.into(),
+        }
+    }
+
     /// Before a former name is freed. A forcing that gives it back would let its next holder into the account.
     pub(crate) async fn note_given_up_name(
         &self,

@@ -4,6 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, HeaderMap, StatusCode};
+use candor_mail::Salvaging;
 use candor_mail::{AccountId, Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
@@ -94,7 +95,7 @@ async fn keep_validities_rising(
     operation: &Operation,
 ) -> Result<(), ApiError> {
     let source = match operation {
-        Operation::Query(Query::Names { .. }) => None,
+        Operation::Query(Query::Names { .. } | Query::Salvage(Salvaging::Names { .. })) => None,
         Operation::Change(Change::Transfer {
             step: Step::Begin { uid_validity, .. },
             ..

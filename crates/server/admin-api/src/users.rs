@@ -262,13 +262,16 @@ async fn edit_by_name(
         operation: Operation::Change(change.clone()),
         watch: None,
     };
+    let explain = |refusal: Refusal| match change.controls_access() {
+        true => admin.explain_refused_order(refusal),
+        false => refusal.into(),
+    };
     match admin.send(request).await {
         Err(Refusal::NoSuchAccount) => {}
-        result => return Ok((name.clone(), result?.committed)),
+        result => return Ok((name.clone(), result.map_err(explain)?.committed)),
     }
     let account = admin.renamed_to(name).await?;
-    let reply = admin
-        .send(crate::names::request_for(&account, change.clone()))
-        .await?;
+    let request = crate::names::request_for(&account, change.clone());
+    let reply = admin.send(request).await.map_err(explain)?;
     Ok((account.first_address, reply.committed))
 }

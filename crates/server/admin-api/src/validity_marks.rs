@@ -141,9 +141,13 @@ impl Admin {
         self.note_marks(ValidityMarks { given_up, ..marks }).await
     }
 
-    /// Before the accounts are confirmed, since logins then no longer do it.
+    /// Before the accounts are confirmed, since logins then no longer do it. Only below level 6 does
+    /// that take a write to each account.
     pub(crate) async fn raise_all_validities(&self, database: DatabaseId) -> Result<(), Refusal> {
         let (host, mut after) = (self.host(), None);
+        if host.level() >= candor_mail::TIMELINE_RECORD_LEVEL {
+            return host.open_timeline(database).await;
+        }
         let Some(floor) = host.validity_floor(database).await? else {
             return Ok(());
         };

@@ -17,6 +17,7 @@ mod validity_marks;
 pub use added_databases::{AddedDatabase, AddedDatabases};
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{ArchiveRecord, ArchivedEnd};
+pub use coordinator::{BegunOrder, OrderOutcome};
 pub use coordinator::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, LastSeen, Orders,
     PlannerLease,

@@ -193,6 +193,7 @@ impl Host {
             Question::SetAside(database, it) => self.answer_from_set_aside(database, it, asker),
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Restore(database, ask) => self.answer_about_restore(database, ask, asker),
+            Question::Notes(database, ask) => self.answer_about_notes(database, ask, asker),
             Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Reach(nodes) => self.answer_about_reach(nodes, asker),

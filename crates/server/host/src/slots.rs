@@ -94,7 +94,24 @@ impl Host {
         let (request, mut detours) = (completed.as_deref().unwrap_or(request), 0);
         loop {
             let database = self.database_of(&request.account);
+            let mut saved = None;
+            if let Operation::Change(change) = &request.operation
+                && let Some((safeguard, false)) = crate::safeguards::safeguard_of(change)
+            {
+                let saving = self.save_order_first(database, &request.account, safeguard);
+                saved = Box::pin(saving).await?.map(Box::new);
+            }
             let result = self.drive_call(database, request, false, caller).await;
+            if let Some(order) = saved {
+                self.end_order(*order, result.as_ref().map(|it| it.committed));
+            }
+            if let (Ok(reply), Operation::Query(candor_mail::Query::Recipient)) =
+                (&result, &request.operation)
+                && self.may_be_disputed(database, &request.account)
+            {
+                Box::pin(self.require_undisputed(database, &request.account, &reply.answer))
+                    .await?;
+            }
             if matches!(result, Err(Refusal::Moved { .. })) && new_accounts(request).len() > 1 {
                 return result;
             }

@@ -12,6 +12,7 @@ use crate::Host;
 #[derive(Default)]
 pub(crate) struct KnownMarks {
     marks: ValidityMarks,
+    has_saved_ones: bool,
     /// The id of the archive that this process last wrote a note to, and that note.
     archived: Option<(u64, String)>,
 }
@@ -31,6 +32,19 @@ impl Host {
             self.learn_validity_marks(orders.members.validities);
         }
         self.validity_marks()
+    }
+
+    /// For a floor that is fixed for good. It needs the coordinator, and what this node has saved.
+    pub(crate) async fn certain_validity_marks(&self) -> Result<ValidityMarks, Refusal> {
+        let orders = self.0.coordinator.orders().await;
+        self.learn_validity_marks(orders.or(Err(Refusal::Unavailable))?.members.validities);
+        let known = self.0.validities.lock();
+        (known.has_saved_ones.then_some(known.marks)).ok_or(Refusal::Unavailable)
+    }
+
+    /// The node has learned the marks in its data folder.
+    pub fn note_saved_validity_marks(&self) {
+        self.0.validities.lock().has_saved_ones = true;
     }
 
     /// Only on the archive's runtime. It makes no request if the archive is known to have them.
@@ -54,7 +68,7 @@ impl Host {
         }
     }
 
-    /// `None` unless some of the database's accounts may still have to be raised. Confirming them raises all.
+    /// Below level 6. `None` unless some of the database's accounts may still have to be raised. Confirming them raises all.
     pub async fn validity_floor(
         &self,
         database: DatabaseId,
@@ -72,13 +86,17 @@ impl Host {
 
     /// Before anybody sees the account's values. A call for the address must have been answered just now.
     pub async fn raise_validities(&self, address: &Address) -> Result<(), Refusal> {
-        match self.validity_floor(self.database_of(address)).await? {
+        let database = self.database_of(address);
+        if self.level() >= candor_mail::TIMELINE_RECORD_LEVEL {
+            return self.open_timeline(database).await;
+        }
+        match self.validity_floor(database).await? {
             Some(floor) => self.raise_validities_above(address, floor).await,
             None => Ok(()),
         }
     }
 
-    /// An account whose records cannot be changed keeps its values, so that its owner can still read and delete mail.
+    /// Below level 6. An account whose records cannot be changed keeps its values, so that its owner can still read and delete mail.
     pub async fn raise_validities_above(
         &self,
         address: &Address,

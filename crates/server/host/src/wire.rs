@@ -103,6 +103,8 @@ pub(crate) enum Question {
     Pass(NodeId, crate::peers::detours::Passed),
     /// From level 5 on: the coordinator's record, read just now by a node that can write it.
     Record(DatabaseId),
+    /// From level 6 on.
+    Notes(DatabaseId, crate::safeguards::Ask),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,6 +134,7 @@ pub(crate) enum Response {
     Disk(Result<(), crate::DiskRefusal>),
     Admin(Bytes),
     Record(crate::stepping_down::RecordSeen),
+    Notes(Bytes),
 }
 
 impl Frame {
@@ -146,7 +149,9 @@ impl Frame {
             | Self::Polls(_)
             | Self::Votes(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
-            Self::Respond(_, Response::SetAside(_) | Response::Admin(_)) => Lane::Bulk,
+            Self::Respond(_, Response::SetAside(_) | Response::Admin(_) | Response::Notes(_)) => {
+                Lane::Bulk
+            }
             Self::Ask(_, Question::Restore(_, crate::restoring::Ask::Order(..))) => Lane::Bulk,
             _ => Lane::Calls,
         }

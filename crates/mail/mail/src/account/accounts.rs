@@ -7,7 +7,7 @@ use crate::account::directory;
 use crate::account::mailbox::Mailbox;
 use crate::account::{access, disk_space, former, graveyard};
 use crate::folder::folders::id_after;
-use crate::folder::validity;
+use crate::folder::{floor, validity};
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
@@ -62,6 +62,7 @@ pub(crate) fn create(
                 timeline: now.timeline,
                 access: Access::default(),
                 validity_shift: 0,
+                floor: None,
                 keeps_up_with_epochs: former::keeps_up_with_epochs(pages, address)?,
                 arrival: Default::default(),
                 is_partial: false,
@@ -217,6 +218,7 @@ pub(crate) fn delete(
     now: Time,
     is_quarantined: bool,
 ) -> Result<()> {
+    floor::save_in_listing(pages, address, now.timeline)?;
     let listing = directory::require(pages, address)?;
     listing.require_no_hold()?;
     let mailbox = match is_quarantined {
@@ -228,6 +230,7 @@ pub(crate) fn delete(
         .max(now.unix_seconds.min(MAX_SEED) as u32);
     let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
+    let last = listing.count_above_floor(FolderId(last)).0;
     let validity = listing.validity(UidValidity(last), now.timeline);
     let tree = listing.root.map(Tree::at);
     if let Some(tree) = tree {

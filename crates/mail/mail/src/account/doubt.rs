@@ -7,7 +7,7 @@
 
 use candor_store::{Epoch, ReadPages, Store, WritePages};
 
-use crate::account::{accounts, graveyard};
+use crate::account::{accounts, graveyard, timeline};
 use crate::job::{Result, Stop, Time};
 use crate::request::receipts::{CONFIRMED, TREE};
 use crate::schema::{Listing, records};
@@ -37,6 +37,7 @@ pub(crate) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
     if are_confirmed(pages, now.timeline)? {
         return Ok(());
     }
+    timeline::forget_orders(pages)?;
     let last = accounts::next_inbox(pages, now)?;
     graveyard::bury(pages, None, last, now.timeline)?;
     records::put(pages, TREE, CONFIRMED, &(now.timeline, last))

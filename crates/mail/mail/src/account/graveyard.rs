@@ -16,6 +16,7 @@
 //! 30             see `folder::conversion`
 //! 31 and 32      see `tails::worklist`
 //! 33             see `returned_pages`
+//! 40 and 41      see `timeline`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

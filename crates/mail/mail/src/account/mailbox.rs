@@ -17,6 +17,8 @@ pub(crate) struct Mailbox<'a> {
     /// The salt of the folders that it was created with.
     pub first_folder_salt: u64,
     pub arrival: crate::schema::Arrival,
+    /// Its folders' UIDVALIDITYs are read as above this.
+    pub floor: Option<crate::schema::Floor>,
     /// Absent until the first change. Until then the mailbox is just an empty INBOX, and any default folders.
     pub tree: Option<Tree>,
     /// Whoever changes it calls [`Mailbox::save`].
@@ -125,6 +127,7 @@ impl<'a> Mailbox<'a> {
             inbox: listing.inbox,
             first_folder_salt: listing.first_folder_salt(),
             arrival: listing.arrival,
+            floor: listing.floor,
             tree,
             header,
             shows_closed_folders: false,

@@ -19,5 +19,6 @@ pub(crate) mod scripts;
 pub(crate) mod sendings;
 pub(crate) mod stamping;
 pub(crate) mod subscriptions;
+pub(crate) mod timeline;
 mod uidls;
 pub(crate) mod validity_survey;

@@ -10,7 +10,7 @@ use crate::account::mailbox::Mailbox;
 use crate::account::{directory, former, graveyard};
 use crate::folder::folders::id_after;
 use crate::folder::names::MAX_NAMES;
-use crate::folder::{skips, validity};
+use crate::folder::{floor, validity};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Time};
 use crate::schema::{FolderState, Past, SourceValidity, keys, records};
@@ -25,7 +25,6 @@ pub(crate) fn shown(
     pages: &mut dyn ReadPages,
     address: &Address,
     timeline: Epoch,
-    skip_count: u64,
 ) -> Result<ShownValidities> {
     let buried = graveyard::highest_shown(pages, timeline)?;
     let by_earlier_holders = match former::highest_shown(pages, address, timeline)? {
@@ -33,11 +32,11 @@ pub(crate) fn shown(
         None => shown_without_record(pages, buried, timeline)?,
     };
     let mut by_any_account = by_earlier_holders.max(buried);
-    let by_earlier_holders = by_earlier_holders.max(forgotten_by_disks(pages, buried, skip_count)?);
     let mut by_present_account = None;
     if let Some(mailbox) = Mailbox::find(pages, address)? {
-        let last = UidValidity(mailbox.header.last_folder.0);
-        let listing = directory::require(pages, address)?;
+        let mut listing = directory::require(pages, address)?;
+        listing.heed_floor(pages, timeline)?;
+        let last = UidValidity(listing.count_above_floor(mailbox.header.last_folder).0);
         let shown = *by_present_account.insert(listing.validity(last, timeline));
         by_any_account = by_any_account.max(shown.0);
     }
@@ -46,15 +45,6 @@ pub(crate) fn shown(
         by_any_account: UidValidity(by_any_account),
         by_present_account,
     })
-}
-
-/// The highest value of an account whose creation every disk may have forgotten, or zero.
-fn forgotten_by_disks(pages: &mut dyn ReadPages, buried: u32, skip_count: u64) -> Result<u32> {
-    if skip_count == 0 {
-        return Ok(0);
-    }
-    let due = skip_count.saturating_sub(graveyard::heeded_skips(pages)?.unwrap_or(0));
-    Ok(skips::skipped_to(FolderId(buried), due).0)
 }
 
 /// The highest value of any holder of which an address may have no record, or zero.
@@ -91,7 +81,7 @@ pub(crate) fn renumber(
     Past::edit(pages, tree, |past| past.spent.is_doubtful = true).map(|()| renumbered)
 }
 
-/// The same after a forcing or a restore, whose given-up timelines may have shown values up to `floor`.
+/// Below level 6, which has no timeline record: the same after a forcing or a restore, whose given-up timelines may have shown values up to `floor`.
 pub(crate) fn raise_above(
     pages: &mut dyn WritePages,
     address: &Address,
@@ -123,6 +113,7 @@ fn renumber_unless(
     now: Time,
     stays: impl Fn(&FolderState, UidValidity) -> bool,
 ) -> Result<u32> {
+    floor::save_in_listing(pages, address, now.timeline)?;
     let mut mailbox = Mailbox::open(pages, address)?;
     let (tree, timeline) = (mailbox.ensure_tree(pages)?, now.timeline);
     let (listing, mut past) = (
@@ -141,7 +132,7 @@ fn renumber_unless(
     let last = &mut mailbox.header.last_folder;
     let (last_before, mut renumbered) = (*last, 0);
     for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
-        let mut folder: FolderState = records::require(pages, tree, &key)?;
+        let mut folder = floor::raise(listing.floor, records::require(pages, tree, &key)?);
         let own = validity::original(&folder);
         // A transfer can bring a value that is too high to be counted, and that no floor covers.
         let is_above = shown(own) > above.0 && own.0 <= last_before.0;

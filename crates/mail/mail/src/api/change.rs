@@ -252,6 +252,8 @@ pub enum Change {
     },
     /// `Delivered`. From level 6 on.
     Deliver(Box<Delivery>),
+    /// For the database, if it is still in that timeline. From level 6 on.
+    Timeline(candor_store::Epoch, super::TimelineStep),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -317,6 +319,7 @@ impl Change {
             | Self::EditNames(NameEdit::Retire { .. } | NameEdit::Renumber { .. })
             | Self::EditNames(NameEdit::RaiseAbove { .. })
             | Self::ConfirmAccounts
+            | Self::Timeline(..)
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }
             | Self::GiveUpRedirect { .. }

@@ -156,5 +156,7 @@ pub enum Query {
     PastEvents(Vec<super::PastEvent>),
     /// `Fits`: whether a new message of that size fits the quota.
     Fits { bytes: u64 },
+    /// `Timeline`, with that piece of the undone orders. From level 6 on.
+    Timeline { piece: Option<u32> },
 }
 pub const FITS_LEVEL: u64 = 5;

@@ -150,6 +150,7 @@ pub enum Answer {
     /// `None` if only the end of a long change can tell.
     Fits(Option<bool>),
     Delivered(super::Delivered),
+    Timeline(super::TimelineReport),
 }
 
 /// All that POP3 lists of a message.

@@ -119,7 +119,7 @@ impl Mailbox<'_> {
             folder if folder.is_closed() && !self.shows_closed_folders => {
                 Err(Refusal::Unavailable.into())
             }
-            folder => folder.heeding(self.skips),
+            folder => super::floor::raise(self.floor, folder).heeding(self.skips),
         }
     }
 

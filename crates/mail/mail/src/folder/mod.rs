@@ -4,6 +4,7 @@ pub(crate) mod conversion;
 mod defaults;
 pub(crate) mod expunges;
 pub(crate) mod flag_runs;
+pub(crate) mod floor;
 pub(crate) mod folder_edit;
 pub(crate) mod folders;
 pub(crate) mod listing;

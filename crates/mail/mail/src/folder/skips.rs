@@ -82,6 +82,7 @@ impl FolderState {
 impl Mailbox<'_> {
     /// Before a change takes a folder's id or a UIDVALIDITY.
     pub fn skip_folder_ids(&mut self, pages: &mut dyn WritePages) -> Result<()> {
+        self.raise_count_above_floor(pages)?;
         let steps = self.id_salt.saturating_sub(self.header.folder_skips);
         if steps == 0 {
             return Ok(());

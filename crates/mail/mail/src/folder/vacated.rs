@@ -112,7 +112,8 @@ impl Vacated {
             .or(self.floor.max(shared.map(|it| it.highest)))
             .max(rank(own))
             .unwrap_or(0);
-        let last = (folder.origin.is_some() || rank(own).is_none()).then_some((folder.id, own));
+        let may_have_twin = folder.origin.is_some() || mailbox.floor.is_some();
+        let last = (may_have_twin || rank(own).is_none()).then_some((folder.id, own));
         records::put(pages, tree, &key(name), &Left { highest, last })
     }
 

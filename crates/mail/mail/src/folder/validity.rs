@@ -106,7 +106,7 @@ impl Listing {
         (self.validity_shift, self.validity_stamp) = (self.shift(from), Some(to));
     }
 
-    fn shift(&self, timeline: Epoch) -> u32 {
+    pub(super) fn shift(&self, timeline: Epoch) -> u32 {
         let to_epoch = timeline.0.wrapping_sub(self.inbox.0);
         match self.validity_stamp {
             _ if Sabotage::KeepUidValidity.is_on() => 0,

@@ -55,6 +55,7 @@ impl Listing {
             naming: _,
             validity_stamp: _,
             validity_shift: _,
+            floor: _,
             keeps_up_with_epochs: _,
             arrival: before,
         } = *self;

@@ -159,7 +159,8 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
         served_seconds: expiry::served_seconds(pages, now)?,
         ..AccountHead::default()
     };
-    if let Some(listing) = listing {
+    if let Some(mut listing) = listing {
+        listing.heed_floor(pages, now.timeline)?;
         head.listing = Some(encoded(&listing));
         head.may_lack_history = doubt::may_lack_history(pages, &listing, now.timeline)?;
         head.has_long_change = match Mailbox::open(pages, address) {

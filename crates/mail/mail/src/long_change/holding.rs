@@ -146,7 +146,8 @@ impl<'a> Mailbox<'a> {
             return folder.check_room(1, 1).map(|()| folder);
         };
         let folder: FolderState = records::require(pages, self.tree()?, &keys::folder(id))?;
-        let mut folder = folder.heeding_as_for(held.modseq);
+        let mut folder =
+            crate::folder::floor::raise(self.floor, folder).heeding_as_for(held.modseq);
         folder.highest_modseq = folder.highest_modseq.max(held.modseq);
         if folder.uid_next < held.uid_next {
             (folder.uid_next, folder.skips.uids) = (held.uid_next, folder.skips.modseqs);

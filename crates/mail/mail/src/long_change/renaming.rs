@@ -129,13 +129,15 @@ impl Renaming {
         (old, new): (&str, &str),
     ) -> Result<()> {
         let tree = mailbox.tree()?;
-        let before: FolderState = records::require(pages, tree, &keys::folder(id))?;
+        let stored: FolderState = records::require(pages, tree, &keys::folder(id))?;
+        let before = crate::folder::floor::raise(mailbox.floor, stored);
         past.note_parting(pages, mailbox, (old, &before))?;
         let (mut folder, mut fresh) = (before, None);
         // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
         let own = validity::original(&before);
-        let (vacated, has_parted) = (&past.vacated, past.has_parted);
+        // All the folders that a floor has raised have one value, as transferred ones may.
+        let (vacated, has_parted) = (&past.vacated, past.has_parted || mailbox.floor.is_some());
         let uncounted = mailbox.uncounted_validity_of(pages, new)?;
         let would_fall = uncounted.is_some_and(|it| it.0 > own.0);
         if (is_shared || would_fall || vacated.bars(pages, tree, new, &before, has_parted)?)

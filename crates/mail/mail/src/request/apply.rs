@@ -4,7 +4,7 @@ use candor_store::WritePages;
 
 use super::{add_each, raising, store_each};
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, aliases, directory, doubt, former};
+use crate::account::{accounts, aliases, directory, doubt, former, timeline};
 use crate::job::{Result, Stride, Time};
 use crate::message::uploads;
 use crate::quarantine::giving_up;
@@ -37,6 +37,9 @@ pub(super) fn apply(
     // It serves one opening. An account's first change gives it a tree, and so another listing.
     let fresh_listing = std::cell::Cell::new(listing.as_ref());
     let open = |pages: &mut dyn WritePages| {
+        if crate::folder::floor::save_in_listing(pages, address, now.timeline)? {
+            fresh_listing.take();
+        }
         let mut mailbox = Mailbox::open_for(pages, address, fresh_listing.take(), change)?;
         mailbox.saving_unix_seconds = now.unix_seconds;
         mailbox.id_salt = mailbox.arrival.skips(now.skips);
@@ -69,6 +72,7 @@ pub(super) fn apply(
         }
         &Change::RaiseLevel { to } => raising::raise(pages, to)?,
         Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,
+        Change::Timeline(meant, step) => timeline::take(pages, *meant, step, now.timeline)?,
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,

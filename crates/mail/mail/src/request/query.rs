@@ -28,10 +28,12 @@ pub(crate) fn query(
         Query::Salvage(it) => Some(it.clone().plain()),
         _ => None,
     };
-    let mut open = |pages: &mut dyn ReadPages| match salvaging {
-        Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined),
-        None => Mailbox::open_beside(pages, address, listing.as_ref())
-            .inspect(|&mailbox| opened = Some(mailbox)),
+    let mut open = |pages: &mut dyn ReadPages| {
+        let mailbox = match salvaging {
+            Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined)?,
+            None => *opened.insert(Mailbox::open_beside(pages, address, listing.as_ref())?),
+        };
+        mailbox.heeding_floor(pages, timeline)
     };
     let answer = match salvaging.as_ref().unwrap_or(query) {
         Query::Salvage(_) => unreachable!("it has been unwrapped"),
@@ -68,11 +70,14 @@ pub(crate) fn query(
         &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
         &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
         Query::ShownValidities => {
-            Answer::ShownValidities(name_changes::shown(pages, address, timeline, skips)?)
+            Answer::ShownValidities(name_changes::shown(pages, address, timeline)?)
         }
         Query::ValiditySurvey { after } => Answer::ValiditySurvey(
             crate::account::validity_survey::take(pages, after.as_ref(), timeline)?,
         ),
+        &Query::Timeline { piece } => {
+            Answer::Timeline(crate::account::timeline::report(pages, timeline, piece)?)
+        }
         Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
             true => Answer::Done,
             false => return Err(Refusal::AccountsInDoubt.into()),

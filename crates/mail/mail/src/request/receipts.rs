@@ -12,6 +12,7 @@
 //! 7                                 the database's level: see `schema::level`
 //! 16                                the table of slots: see `handover::table`
 //! 30                                a conversion is unfinished: see `folder::conversion`
+//! 40                                the timeline's record: see `account::timeline`
 //! 50, address                       (empty) its long change is unfinished: see `long_change::unfinished`
 //! 60                                (empty) a deleted account's pages are not blank yet: see `database::eraser`
 //! ```

@@ -6,7 +6,7 @@ use super::Spent;
 use super::records::{MAX_INLINE_BYTES, Record, Stored};
 use super::tagged::{fields, record, variants};
 use crate::{Access, Account, Address, AppPassword, FolderId, Namespace, Owner};
-use crate::{AccountId, Alias, DefaultFolder, Naming};
+use crate::{AccountId, Alias, DefaultFolder, Naming, UidValidity};
 
 record! {
     /// An account or an alias, in the directory.
@@ -46,6 +46,24 @@ record! {
         42 => first_skips: u64,
         /// Level 5. That count is the salt of its first folders.
         11 => salts_first_folders: bool,
+        /// Level 6. See `folder::floor`.
+        12 => floor: Option<Floor>,
+    }
+
+    /// A timeline's floor of UIDVALIDITYs, as one account sees it.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct Floor {
+        1 => highest: UidValidity,
+        /// What that timeline adds to the account's stored values.
+        2 => shift: u32,
+    }
+
+    /// Level 6. See `account::timeline`.
+    #[derive(Clone, Copy)]
+    struct TimelineRecord {
+        1 => timeline: Epoch,
+        2 => floor: Option<UidValidity>,
+        3 => order_bytes: Option<u64>,
     }
 
     /// Level 3. How far the conversion of the mailboxes has got.
@@ -132,6 +150,7 @@ variants!(Owner {
 
 impl Record for Conversion {}
 impl Record for PasswordWalk {}
+impl Record for TimelineRecord {}
 
 impl Former {
     /// Drops the oldest samples, and then lines, that would make it spill, even once it is marked.

@@ -178,6 +178,7 @@ layouts! {
             })?.unwrap_or_default(),
             validity_shift: 0,
             keeps_up_with_epochs: false,
+            floor: None,
             arrival: Default::default(),
             is_partial: false,
             alias: None,

@@ -122,6 +122,15 @@ fn the_largest_listings_fit_in_one_transaction_and_do_not_spill() {
             Change::EditAccess(AccessEdit::AddAppPassword(password)),
         );
     }
+    lone.force(1);
+    let (mark, order_bytes) = (ValidityMark(3 << 30), None);
+    let open = TimelineStep::Open { mark, order_bytes };
+    let timeline = lone.time().timeline;
+    lone.must(ANN, Change::Timeline(timeline, open));
+    lone.write(|pages| crate::folder::floor::save_in_listing(pages, &address(ANN), timeline))
+        .unwrap();
+    let listed = lone.ask(ANN, Query::Accounts { after: None });
+    assert!(matches!(listed, Ok(Answer::Accounts(_))), "{listed:?}");
     let (before, name) = (lone.view_of(&[]), Some(address(&long(0))));
     lone.must(
         ANN,

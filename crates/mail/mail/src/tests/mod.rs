@@ -11,6 +11,7 @@ mod default_folders;
 mod deliveries;
 mod exactly_once;
 mod filters;
+mod floors;
 mod forged;
 mod handovers;
 pub(crate) mod hidden;

@@ -97,6 +97,7 @@ impl Spent {
             let names = names_by_id(pages, tree)?;
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
+                let folder = crate::folder::floor::raise(listing.floor, folder);
                 let is_shifted =
                     |it: Origin| it.renumbered_from().is_none() && it.is_shifted(listing, timeline);
                 let is_ahead = folder.has_given_uids()

@@ -10,11 +10,15 @@ use candor_disk::DatabaseId;
 use candor_login::Meaning;
 use candor_mail::{Address, AddressUse, Refusal};
 use candor_store::Epoch;
+use futures_util::TryFutureExt;
+use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 
 use super::NameError;
-use crate::growth::listing::directory_after;
+use crate::growth::listing::first_slots_after;
 use crate::{Admin, ApiError};
+
+const DATABASES_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct LostNames(Mutex<Search>);
@@ -24,8 +28,8 @@ pub struct LostNames(Mutex<Search>);
 struct Search {
     /// Those of all databases, when it began.
     timelines: BTreeMap<DatabaseId, Epoch>,
-    after: Option<Address>,
-    is_complete: bool,
+    /// The databases whose first slots are still to be read, each with the last address that has been.
+    unread: BTreeMap<DatabaseId, Option<Address>>,
     /// Each with its account's first address. In the end only those without an alias are left.
     names: BTreeSet<(Address, Address)>,
     aliases: BTreeSet<(Address, Address)>,
@@ -132,22 +136,33 @@ impl Admin {
         let (host, mut search) = (self.host(), self.lost_names.0.lock().await);
         if search.timelines.get(&database) != Some(&host.timeline_of(database).await?) {
             let mut fresh = Search::default();
-            for id in host.layout().database_ids() {
-                fresh.timelines.insert(id, host.timeline_of(id).await?);
+            let all = Vec::from_iter(host.layout().database_ids());
+            for some in all.chunks(DATABASES_AT_ONCE) {
+                let timelines = try_join_all(some.iter().map(|&id| host.timeline_of(id))).await?;
+                fresh.timelines.extend(some.iter().copied().zip(timelines));
             }
+            fresh.unread.extend(all.into_iter().map(|id| (id, None)));
             *search = fresh;
         }
-        while !search.is_complete {
-            let entries = directory_after(host, search.after.clone()).await?;
-            search.take(entries);
+        while !search.unread.is_empty() {
+            let some = Vec::from_iter(search.unread.iter().take(DATABASES_AT_ONCE));
+            let reads = some.into_iter().map(|(&id, after)| {
+                first_slots_after(host, id, after.clone()).map_ok(move |it| (id, it))
+            });
+            for (id, entries) in try_join_all(Vec::from_iter(reads)).await? {
+                search.take(id, entries);
+            }
         }
         Ok(search.names.clone())
     }
 }
 
 impl Search {
-    fn take(&mut self, entries: Vec<(Address, AddressUse)>) {
-        self.after = entries.last().map(|it| it.0.clone());
+    fn take(&mut self, database: DatabaseId, entries: Vec<(Address, AddressUse)>) {
+        match entries.last() {
+            Some(last) => self.unread.insert(database, Some(last.0.clone())),
+            None => self.unread.remove(&database),
+        };
         for (address, entry) in entries {
             match entry {
                 AddressUse::Account { name } => self.names.extend(name.map(|it| (it, address))),
@@ -163,12 +178,11 @@ impl Search {
                 }
             }
         }
-        if self.after.is_none() {
+        if self.unread.is_empty() {
             let aliases = std::mem::take(&mut self.aliases);
             self.names.retain(|it| !aliases.contains(it));
             let accounts = BTreeSet::from_iter(self.names.iter().map(|it| &it.1));
             self.last_claims.retain(|it, _| accounts.contains(it));
-            self.is_complete = true;
         }
     }
 }

@@ -8,6 +8,7 @@ pub mod listing;
 pub mod lost;
 pub mod rename;
 pub mod spellings;
+mod undone;
 mod validities;
 
 use axum::http::StatusCode;
@@ -48,6 +49,12 @@ pub enum NameError {
         .0.iter().map(|(address, name)| format!("{address} (once {name})")).collect::<Vec<_>>().join(", ")
     )]
     Nameless(Vec<(Address, Address)>),
+    #[error(
+        "a forcing undid the rename of {account} to {name}, and that name leads to another account now. \
+         Delete that account or alias, or give {account} another name with `candor user rename`, and \
+         confirm again"
+    )]
+    Disputed { account: Address, name: Address },
 }
 
 impl NameError {

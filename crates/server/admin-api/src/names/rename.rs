@@ -6,6 +6,7 @@
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use candor_cluster::Safeguard;
 use candor_login::{Meaning, NamedAccount};
 use candor_mail::{Address, Alias, Answer, NameEdit, Operation, Query, Refusal};
 use candor_protocol::MailService;
@@ -52,22 +53,16 @@ impl Admin {
     ) -> Result<(), ApiError> {
         let version = account.profile.naming.version;
         if *to == account.first_address {
-            self.edit_naming(
-                account,
-                NameEdit::SetName {
-                    name: None,
-                    version,
-                },
-            )
-            .await?;
-            return Ok(());
+            return self.set_name(account, to).await;
         }
         let mut masters = self.master_users.iter();
         if let Some(master) = masters.find(|it| [to, &account.first_address].contains(it)) {
             return Err(NameError::IsMaster(master.clone()).into());
         }
         self.note_first_rename().await?;
-        let is_new_alias = self.point(to, account, Some(version)).await?;
+        let taken = Safeguard::TakenBy(account.first_address.to_string());
+        let claim = self.point(to, account, Some(version));
+        let is_new_alias = self.saving_first(to, taken, claim).await?;
         let result = self.take_name(account, to).await;
         if let (Err(error), true) = (&result, is_new_alias) {
             let is_final = !matches!(error, ApiError::Refused(it) if it.is_temporary());
@@ -80,10 +75,18 @@ impl Admin {
         if account.name() != name {
             self.outrank_earlier_holders(account, name).await?;
         }
-        let (name, version) = (Some(name.clone()), account.profile.naming.version);
-        self.edit_naming(account, NameEdit::SetName { name, version })
-            .await?;
-        Ok(())
+        self.set_name(account, name).await
+    }
+
+    async fn set_name(&self, account: &NamedAccount, to: &Address) -> Result<(), ApiError> {
+        let name = (*to != account.first_address).then(|| to.clone());
+        let version = account.profile.naming.version;
+        let write = async {
+            let edit = NameEdit::SetName { name, version };
+            Ok(self.edit_naming(account, edit).await.map(drop)?)
+        };
+        let safeguard = Safeguard::NewName(to.to_string());
+        (self.saving_first(&account.first_address, safeguard, write)).await
     }
 
     /// Removes the alias that a failed rename has made, unless it may have been the name, or may yet become it.

@@ -279,6 +279,7 @@ impl Overseer {
             sleep(RETRY_PAUSE).await;
         };
         self.learn_from_node(&saved);
+        self.0.host.note_saved_validity_marks();
         roster.note_removals_read();
         self.0.has_read_members.send_replace(true);
         loop {

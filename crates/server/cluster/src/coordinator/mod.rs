@@ -5,6 +5,7 @@
 
 mod archive;
 mod backend;
+mod begun_orders;
 mod built_in;
 mod client;
 mod error;
@@ -22,6 +23,7 @@ mod watching;
 
 pub use archive::{ArchiveRecord, ArchivedEnd};
 pub use backend::CoordinatorAddress;
+pub use begun_orders::{BegunOrder, OrderOutcome};
 pub use built_in::BuiltInCoordinator;
 pub use client::Coordinator;
 pub use error::CoordinatorError;

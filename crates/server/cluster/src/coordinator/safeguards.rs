@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
-use super::{Coordinator, CoordinatorError, UnbrokenRun};
+use super::{BegunOrder, Coordinator, CoordinatorError, UnbrokenRun};
 
 const MAX_NOTES: usize = 64;
 const MAX_INHERITED_NOTES: usize = 4 * MAX_NOTES;
@@ -33,16 +33,27 @@ pub enum Safeguard {
     LegalHold,
     /// The account has given up this name, which may be another person's by now.
     GivenUpName(String),
+    /// Level 6. The account was renamed to this.
+    NewName(String),
+    /// Level 6. The note's address became the name of the account with this first address.
+    TakenBy(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
 }
 
 impl Safeguard {
+    /// A rename locks nobody out. Confirming the accounts repeats it.
+    pub fn is_of_rename(&self) -> bool {
+        matches!(self, Self::NewName(_) | Self::TakenBy(_))
+    }
+
     /// Whether this order also does all that an earlier one of another kind did.
     fn covers(&self, earlier: &Self) -> bool {
         matches!(
             (self, earlier),
             (Self::NewPassword, Self::RevokedAppPassword(_))
+                | (Self::NewName(_), Self::NewName(_))
+                | (Self::TakenBy(_), Self::TakenBy(_))
         )
     }
 }
@@ -84,7 +95,7 @@ impl SafeguardNote {
         self.name.as_ref() == Some(&self.account)
     }
 
-    fn replaces(&self, earlier: &Self) -> bool {
+    pub(super) fn replaces(&self, earlier: &Self) -> bool {
         self.account == earlier.account
             && (self.safeguard == earlier.safeguard || self.safeguard.covers(&earlier.safeguard))
     }
@@ -108,6 +119,9 @@ pub struct Safeguards {
     /// A hold may be undone without a note, though logins need not wait.
     #[serde(default)]
     pub may_lack_holds: bool,
+    /// Level 6.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub begun: Vec<BegunOrder>,
 }
 
 impl Record for Safeguards {
@@ -149,6 +163,7 @@ impl Safeguards {
             };
             match self.notes.iter_mut().find(is_same) {
                 Some(old) if old.commit > new.commit => {}
+                Some(old) if old.commit == new.commit && old.name > new.name => {}
                 Some(old) => old.clone_from(new),
                 None => self.notes.push(new.clone()),
             }
@@ -168,6 +183,9 @@ impl Safeguards {
             let oldest = ..notes.len().saturating_sub(limit);
             (self.dropped).extend(notes.drain(oldest).map(|it| it.commit));
             self.notes.append(&mut notes);
+        }
+        if !self.merge_begun(&other.begun) {
+            self.dropped.extend(Self::unknown().dropped);
         }
         self.dropped.extend(&other.dropped);
         self.dropped.sort_by(|one, other| other.cmp(one));
@@ -189,11 +207,21 @@ impl Safeguards {
         self.notes.iter().chain(&self.inherited)
     }
 
+    /// Whether the note's account was deleted with that order or after it.
+    pub fn has_later_deletion(&self, note: &SafeguardNote) -> bool {
+        self.all_notes().any(|it| {
+            it.account == note.account
+                && it.safeguard == Safeguard::Deletion
+                && it.commit >= note.commit
+        })
+    }
+
     pub fn remove(&mut self, other: &Self) {
         self.further_parts = self.further_parts.saturating_sub(other.further_parts);
         self.may_lack_holds &= !other.may_lack_holds;
         self.inherited.retain(|it| !other.inherited.contains(it));
         self.notes.retain(|it| !other.notes.contains(it));
+        self.begun.retain(|it| !other.begun.contains(it));
         self.dropped.retain(|it| !other.dropped.contains(it));
     }
 }
@@ -275,6 +303,7 @@ impl Coordinator {
             let stored: Safeguards = stored.unwrap_or_default();
             let mut changed = stored.clone();
             change(&mut changed);
+            changed.forget_older_ended_orders();
             if changed == stored {
                 self.news().notify_one();
                 return Ok(());

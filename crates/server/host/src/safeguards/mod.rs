@@ -1,11 +1,15 @@
 //! Finds the orders that a forcing or a restore has undone, among those that lock somebody out or
 //! hold mail: journal/safeguards.md.
 
+mod asking;
 mod completeness;
+mod disputed_names;
 mod files;
 mod holds;
 mod noting;
+mod opening;
 mod restored;
+mod saving_first;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -17,10 +21,12 @@ use candor_mail::{
     Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal, UndoneHolds,
 };
 use candor_store::Epoch;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::Host;
+pub(crate) use asking::Ask;
 pub use files::NotesFile;
+pub(crate) use noting::safeguard_of;
 pub use restored::{FindUndone, RestoredCopy, UndoneOrders};
 
 /// From this level on, every node notes the orders that it takes.
@@ -36,6 +42,9 @@ pub(crate) struct Notes {
     on_disk: Mutex<Option<NotesByDatabase>>,
     /// Held while [`NotesFile::UndoneByRestore`] is changed.
     changing_undone: Mutex<()>,
+    /// One for each order between its saving and its end.
+    turns: Arc<Semaphore>,
+    disputes: parking_lot::Mutex<disputed_names::KnownDisputes>,
     pub undone_holds: Arc<UndoneHolds>,
 }
 
@@ -46,6 +55,8 @@ impl Notes {
             unsaved: Default::default(),
             on_disk: Default::default(),
             changing_undone: Default::default(),
+            turns: Arc::new(Semaphore::new(saving_first::MAX_ORDERS_AT_ONCE)),
+            disputes: Default::default(),
             undone_holds: Arc::default(),
         }
     }
@@ -79,6 +90,8 @@ impl Host {
         let unsaved = self.unsaved_safeguards(database);
         let mut noted = self.saved_safeguards(database).await?;
         noted.merge(&unsaved);
+        // The forcing has made notes of those that it may have undone.
+        noted.begun.clear();
         let point = |&(epoch, position): &_| CommitPoint { epoch, position };
         let commits = (noted.notes.iter().map(|it| &it.commit)).chain(&noted.dropped);
         let query = Operation::Query(Query::MissingCommits(commits.map(point).collect()));
@@ -107,6 +120,7 @@ impl Host {
             it.account == address.as_str()
                 && match it.safeguard {
                     Safeguard::LegalHold => false,
+                    _ if it.safeguard.is_of_rename() => false,
                     Safeguard::Suspension if !it.is_for_name() => true,
                     _ => incarnation.is_some(),
                 }

@@ -17,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const DISK_DELAY: Duration = Duration::from_secs(1);
 
 /// The safeguard that a change is about, and whether it lifts it.
-fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
+pub(crate) fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
     Some(match change {
         Change::SetPassword { .. } => (Safeguard::NewPassword, false),
         Change::EditAccess(AccessEdit::RevokeAppPassword { name }) => {
@@ -97,12 +97,12 @@ impl Host {
         );
     }
 
-    fn merge_unsaved(&self, database: DatabaseId, new: &Safeguards) {
+    pub(super) fn merge_unsaved(&self, database: DatabaseId, new: &Safeguards) {
         (self.0.notes.unsaved).send_modify(|all| all.entry(database).or_default().merge(new));
     }
 
     /// The first time, it takes up what the node's last process left.
-    async fn write_unsaved(&self) -> io::Result<()> {
+    pub(super) async fn read_unsaved(&self) -> io::Result<()> {
         let notes = &self.0.notes;
         let mut on_disk = notes.on_disk.lock().await;
         if on_disk.is_none() {
@@ -116,6 +116,13 @@ impl Host {
             left.iter().for_each(|(&id, it)| self.merge_unsaved(id, it));
             *on_disk = Some(left);
         }
+        Ok(())
+    }
+
+    pub(super) async fn write_unsaved(&self) -> io::Result<()> {
+        self.read_unsaved().await?;
+        let notes = &self.0.notes;
+        let mut on_disk = notes.on_disk.lock().await;
         let unsaved = notes.unsaved.borrow().clone();
         if on_disk.as_ref() != Some(&unsaved) {
             NotesFile::Unsaved

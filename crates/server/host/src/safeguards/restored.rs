@@ -1,4 +1,5 @@
-//! What a restore has undone. Each node has that in a file, and the first to run gives it to the coordinator.
+//! What a restore has undone. Each node has that in a file. The first to run gives it to the coordinator,
+//! and to the database itself, which takes it along when its copies move.
 
 use std::io;
 use std::time::Duration;
@@ -54,10 +55,11 @@ impl Host {
         if noted.is_remembered_in(run) {
             return Ok((noted, true));
         }
-        let file = NotesFile::UndoneByRestore
-            .read(&self.0.notes.data_folder)
-            .await;
-        let Some(mut undone) = file.ok().and_then(|mut it| it.remove(&database)) else {
+        let undone = match self.own_undone_by_restore(database).await {
+            None => self.logged_undone_by_restore(database).await?,
+            own => own,
+        };
+        let Some(mut undone) = undone else {
             return Ok((noted, false));
         };
         if coordinator.has_forgotten() {
@@ -106,11 +108,14 @@ impl Host {
         self.change_undone(|it| _ = it.insert(database, undone))
             .await?;
         let host = self.clone();
-        (self.0.runtime).spawn(async move { host.forget_restore_once_confirmed(database).await });
+        (self.0.runtime).spawn(async move { host.keep_until_confirmed(database).await });
         Ok(())
     }
 
-    async fn forget_restore_once_confirmed(&self, database: DatabaseId) {
+    async fn keep_until_confirmed(&self, database: DatabaseId) {
+        while self.hand_in_restore(database).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
         loop {
             sleep_aligned(LOOK_FOR_CONFIRMATION_EVERY).await;
             if self.are_accounts_in_doubt(database).await == Ok(false)
@@ -132,6 +137,7 @@ impl Host {
     async fn hand_in_restore(&self, database: DatabaseId) -> Result<(), Refusal> {
         if self.are_accounts_in_doubt(database).await? {
             self.safeguards_with_restore(database).await?;
+            self.open_timeline(database).await?;
         }
         Ok(())
     }
@@ -144,16 +150,5 @@ fn has_hold(undone: &Safeguards) -> bool {
 pub(super) async fn keep_until_confirmed(host: &Host) {
     let (file, folder) = (NotesFile::UndoneByRestore, &host.0.notes.data_folder);
     let undone = file.read(folder).await.unwrap_or_default();
-    let hand_in = |id| async move {
-        while host.hand_in_restore(id).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-    };
-    let handing_in = join_all(undone.keys().copied().map(hand_in));
-    let forgetting = join_all(
-        undone
-            .keys()
-            .map(|&id| host.forget_restore_once_confirmed(id)),
-    );
-    tokio::join!(handing_in, forgetting);
+    join_all(undone.keys().map(|&id| host.keep_until_confirmed(id))).await;
 }

@@ -1,0 +1,65 @@
+"""An order is applied only once etcd or a majority of the nodes has saved it, and a forcing reads both."""
+
+from harness.accounts import AccountSteps
+from harness.case import ClusterCase
+from harness.cluster import Node, address
+from harness.system import in_parallel, wait_until
+
+LOCKED_OUT, BYSTANDER = address(0), address(1)
+
+
+class WhileEtcdHangs(AccountSteps, ClusterCase):
+    """A hang leaves no trace in etcd, so its notes pass for complete afterwards."""
+
+    uses_etcd = True
+
+    def copies(self) -> list[Node]:
+        """The active comes first."""
+        database = self.cluster.databases()[0]
+        ids = sorted((it["node"] for it in database["copies"]), key=lambda it: it != database["active"])
+        return [self.cluster.node(it) for it in ids]
+
+    def hang_etcd(self) -> None:
+        self.cluster.wait_healthy()
+        wait_until(lambda: "raft_term" in str(self.etcd.contents()), "the notes to count as complete")
+        self.etcd.pause()
+        for node in self.cluster.nodes:
+            wait_until(lambda node=node: not node.status()["coordinator_reachable"], "the hang to be noticed")
+
+    def suspend_without(self, absent: Node) -> None:
+        self.hang_etcd()
+        absent.kill()
+        self.assertIn("the order is in force", self.refusal("user suspend", LOCKED_OUT))
+        self.assertEqual(self.login_result(LOCKED_OUT), "CONTACTADMIN")
+
+    def force_on(self, nodes: list[Node]) -> None:
+        self.etcd.resume()
+        in_parallel(lambda node: node.start(), nodes)
+        force = ("database force-activate", 0)
+        wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
+        self.order(*force, "--accept-data-loss")
+
+    def test_logins_wait_if_the_nodes_that_have_saved_an_order_are_lost(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
+        lost, emptied, absent = self.copies()
+        self.suspend_without(absent)
+        in_parallel(lambda node: node.kill(), [lost, emptied])
+        emptied.replace_disk()
+        self.force_on([emptied, absent])
+        for name in (LOCKED_OUT, BYSTANDER):
+            self.assertEqual(self.login_result(name, node=absent), "UNAVAILABLE")
+        self.assertEqual(absent.admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
+
+    def test_an_order_that_can_be_saved_nowhere_is_not_applied(self) -> None:
+        self.start(nodes=4, databases=1, users=2).wait_healthy()
+        needed = self.copies()[:2]
+        self.hang_etcd()
+        for node in self.cluster.nodes:
+            if node not in needed:
+                node.kill()
+        self.assertIn("nothing was changed", self.refusal("user suspend", LOCKED_OUT))
+        self.etcd.resume()
+        wait_until(lambda: self.login_result(BYSTANDER, node=needed[0]) == "OK", "a login")
+        self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "OK")
+        wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "the order")
+        self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "CONTACTADMIN")
