@@ -440,7 +440,8 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance |
 | Timed tests have first call on the processor, and share the disk only with each other. Those of class `alone` no longer have the processor to themselves | They now run beside all other tests, on a full processor. Before, 45% of it was kept spare. No limit, load or seed changed |
 | `spoil_pages` turns patches off while it spoils all copies, and spoils again if the damage was undone meanwhile | A copy that was not spoiled yet could repair one that was |
-| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in four places are waived, each with its reason, and so are the tests of the FUSE disk itself |
+| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in five places are waived, each with its reason, and so are the tests of the FUSE disk itself |
+| `test_conversion` makes a checkpoint and waits for a dropped write. A first verify may then repair pages, and the second must find none | It could pass without one dropped write. With them, 1 of 6 runs left two pages that no client had read, which only a verify or the scrubber finds |
 | `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck |
 | The tests of guessed spellings in `folded_keys.rs` gave way to those of `api/spellings.rs` and `test_spellings`. `a_key_that_postfix_has_folded_finds_its_address` has a note to find | [The spellings are now stored](spelling-notes.md). The same letters are tried, and the mixture that was expected to fail. **Nobody else has checked this** |
 

@@ -77,7 +77,8 @@ The test that had failed then passed 14 of 14 times at a load of up to 120. It h
 
 **Other disk faults.** The harness now holds each order to a faulty disk against that disk's ledger. Among about 240 tests with such faults, five passed although theirs never struck.
 Four used dropped writes to hold a move, and were done before the first write. One cell of the grid of disk faults saw "recovery" before a copy had reached the lying disk.
-They now wait for their fault. Network cuts and clock jumps have no such general check.
+They now wait for their fault. A sixth, `test_conversion`, showed up in a later run.
+Once it waited, `scripts/repeat-tests` found in six runs that its last check held only if every dropped page had been read. Network cuts and clock jumps have no such general check.
 
 ## Wrong guesses
 

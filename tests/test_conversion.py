@@ -24,8 +24,13 @@ class Conversion(FixtureCase):
             self.cluster.wait_healthy()
         print(f"{kills_in_its_midst} kills came before the end of the conversion")
         wait_until(self.is_converted, "the conversion", 120, pause=0.2)
+        self.cluster.checkpoint()
+        liar.await_faults()
         liar.fault("drop-page-cache")
         self.assert_as_seen()
         liar.fault("clear")
         self.assert_every_folder_takes_mail()
+        # No client need have read each page whose write was dropped.
+        for database in self.cluster.databases():
+            self.assertEqual(self.cluster.verify(database)["unrepairable"], 0)
         self.assert_copies_identical()

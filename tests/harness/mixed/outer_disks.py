@@ -4,6 +4,7 @@ import contextlib
 import threading
 import time
 
+from .. import proofs
 from ..fuse import ERRORS, READ_LIES, WRITE_LIES
 from .old_disks import put_back
 from .plan import KINDS, Kind, Liar, Reach, kind
@@ -19,7 +20,9 @@ def in_force(stage, node, fault, **options):
     with stage.turn(fault, node), stage.failing_disk(node):
         before = disk.count(fault)
         stage.note(f"  disk {node.id} gets {fault} {options}")
-        disk.lie(fault, **options)
+        # Other faults may leave it nothing to strike. The run demands that each kind strikes at some time.
+        with proofs.waived():
+            disk.lie(fault, **options)
         yield lambda: disk.count(fault) > before or stage.stir(node)
         disk.heal(fault)
         stage.note(f"  disk {node.id} is rid of {fault}")
