@@ -159,4 +159,3 @@ pub enum Query {
     /// `Timeline`, with that piece of the undone orders. From level 6 on.
     Timeline { piece: Option<u32> },
 }
-pub const FITS_LEVEL: u64 = 5;
