@@ -4,7 +4,7 @@
 
 - The [floor of UIDVALIDITYs](validity-marks.md) was applied by a write to each account, at its first login or at `confirm-accounts`. That took from 12 to 54 s for 50,000 empty accounts,
   so hours for a fleet, whose logins wait meanwhile. An account that could not be written just then, for a lost page or a full disk, kept its low values for good.
-- `user export` read through another query than a migration does, so it raised nothing, and wrote the low values. A test confirmed that lead.
+- `user salvage` lists the folders by a query of its own, so it raised nothing, and wrote the low values. We had suspected `user export`, but that test passes on 0.4.0 too.
 - The orders that a restore had undone were in etcd, and in a file on the nodes that the copies began on. After a move and a loss of etcd, the node that confirmed had neither.
 
 **Chosen.** From level 6, the first node that needs it has the database log one record: the timeline, its floor, and the undone orders of a restore. The first record stays, so every node shows the same values.

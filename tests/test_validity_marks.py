@@ -7,9 +7,10 @@ import shutil
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import CANDOR, address
 from harness.system import in_parallel, wait_until
 from test_logins import set_auth
+from test_upgrades import Steps
 
 ANN, BOB, LATE = address(0), address(1), "late@example.test"
 LOW, HIGH = 1_000_000_000, 3_000_000_000
@@ -34,10 +35,34 @@ class Migrations(AccountSteps, ClusterCase):
         self.assertGreater(self.validity(LATE), HIGH)
 
 
-class Forced(Migrations):
+class Forced(Steps, Migrations):
     def test_a_forcing_that_undoes_a_migration_raises_its_uid_validity(self) -> None:
-        cluster = self.start(databases=1, users=2)
-        cluster.wait_healthy()
+        self.start(databases=1, users=2).wait_healthy()
+        self.force_back_to_before_the_migrations()
+        self.order("database confirm-accounts", 0)
+        self.assert_all_rise()
+
+    def test_so_it_does_before_the_upgrade_is_finished_and_finishing_changes_no_value(self) -> None:
+        self.force_amid_an_upgrade()
+        self.order("database confirm-accounts", 0)
+        raised = self.validity(BOB)
+        self.finish()
+        self.assert_all_rise()
+        self.assertEqual(self.validity(BOB), raised)
+
+    def test_so_it_does_if_the_upgrade_is_finished_before_the_confirmation(self) -> None:
+        self.force_amid_an_upgrade()
+        self.finish()
+        self.order("database confirm-accounts", 0)
+        self.assert_all_rise()
+
+    def force_amid_an_upgrade(self) -> None:
+        self.start_older(databases=1, users=2)
+        self.replace(self.cluster.nodes, CANDOR)
+        self.force_back_to_before_the_migrations()
+
+    def force_back_to_before_the_migrations(self) -> None:
+        cluster = self.cluster
         cluster.checkpoint()
         witness, *others = cluster.nodes
         cluster.switch_over(0, witness)
@@ -56,8 +81,6 @@ class Forced(Migrations):
         wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
         self.order("database force-activate", 0, "--accept-data-loss")
         cluster.wait_healthy()
-        self.order("database confirm-accounts", 0)
-        self.assert_all_rise()
 
 
 class Restored(ArchiveCase, Migrations):
@@ -150,9 +173,15 @@ class Floor(ArchiveCase, Migrations):
         self.cluster = self.restore("earlier", "--at", before)
 
     def test_an_export_before_any_login_or_confirmation_has_the_raised_value(self) -> None:
+        self.assert_writes_the_raised_value("user export")
+
+    def test_so_has_a_salvage(self) -> None:
+        self.assert_writes_the_raised_value("user salvage")
+
+    def assert_writes_the_raised_value(self, verb: str) -> None:
         self.restore_to_before_the_migrations()
         exported = self.folder / "exported"
-        self.order("user export", ANN, exported)
+        self.order(verb, ANN, exported)
         [validity] = re.findall(r" V(\d+) ", (exported / "dovecot-uidlist").read_text())
         self.assertGreater(int(validity), HIGH)
         self.assertEqual(self.validity(ANN), int(validity))
