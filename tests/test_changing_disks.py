@@ -231,6 +231,7 @@ class OldFiles(TwoDisks):
             self.describe,
             pause=0.5,
         )
+        self.cluster.command("database confirm-accounts", 0).check_returncode()
         self.assert_has_all_mail()
         self.assertIn("disk1/db0 on node 1 may have later mail", told)
 
