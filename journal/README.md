@@ -14,7 +14,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The log's file](log-ring.md) | One ring |
 | [Log that must stay](log-segments.md) | Copied to immutable segments |
 | [A second log file](a-second-log-file.md) | Each log has a twin, which gives way on a full disk |
-| [A twin on one disk](a-twin-on-one-disk.md) | The twin is a small ring that the store writes. Once commits count three disks, only the active needs to |
+| [A twin on one disk](a-twin-on-one-disk.md) | The twin is a small ring that the store writes. While commits reach all three copies, only the active does, and it syncs the twin in place of the log |
 | [Zeroing old log](zeroing-old-log.md) | Each copy zeroes what is over an hour old |
 | [One log a copy, or a disk](log-a-copy-or-a-disk.md) | One a copy |
 | [Bodies twice or once](bodies-twice-or-once.md) | Twice |

@@ -32,7 +32,7 @@ All options are in the commit "Write the twin from the store, with a switch for 
     candor-bench mix drain --count-syncs --rate 12 --seconds 60 --data-mib 32 --users 300 --cache-mib 16 --scrubbing never --dev "--databases 6" --seed N
 
 These are seeds 1 and 2, on three nodes, before the three-disk commit rule. An operation is a message for one or more recipients, which made 1.25 to 1.4 commits.
-The log's bytes differed between runs of one seed, from 203 to 323 kB, and the pages' with them. We did not trace why, so compare the last column.
+The log's bytes differed between runs of one seed, from 203 to 323 kB, and the pages' with them. The likely cause is which large messages drew many recipients, so compare the last column.
 
 | option | syncs of log and twin | all syncs | kB of log | kB of twin | all kB | all bytes for a byte of log |
 |---|--:|--:|--:|--:|--:|--:|
@@ -49,12 +49,15 @@ Nearly all the other syncs, 3.1 to 3.7, are the third party's.
 - **One flush** counts the same as syncing the twin alone, and lost. It rests on what no file system promises: that one file's sync saves another's writes. It is false for blocks that were never written, and on FUSE.
   It also takes a write and then a flush, where a synced write is one request.
 - **Syncing only the twin, on every copy,** would leave a single kind of file with the commit. Deleting the twins and cutting the power would lose it. Beside passives that sync their logs it has no such case.
-- **Only the active** is safe once a commit counts three disks. With two, the loss of the active's disk would leave one file.
+- **Only the active** is safe once a commit counts three disks. With two, the loss of the active's disk would leave one file. So every copy writes and syncs both files
+  before `upgrade finish`, and while a copy is out.
 - **One journal for a whole disk** was not built. It saves no bytes, and [one lost write would harm many databases](log-a-copy-or-a-disk.md).
 
 ## What it no longer protects
 
 - The log from before the checkpoint. After every log was destroyed, `verify` reports holes there until the ring comes round or is zeroed, and a page that all three disks have also lost cannot be rebuilt. A short twin was like that already.
+- A commit whose active loses its disk while `log` is destroyed on both passives, which then crash. In 0.4.0 a passive's twin had it. Four files still hold each commit, but on three disks instead of two.
+- A passive begins to write its twin once the active has told it that the other passive is out. Until its next checkpoint, that twin lacks the earlier log.
 - A new active's twin lacks the earlier log, which is in the former active's. It makes a checkpoint 3 s later.
 
 ## Wrong guesses

@@ -465,7 +465,7 @@ Nobody else has checked these.
 | `test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log` looks for another line in the node's log, and sets no file time | File times no longer decide anything |
 | The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint |
 | A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers |
-| The invariant that jobs await only uncommitted changes also allows those that await a checkpoint in place of a twin | That wait is new |
+| The tests of `test_twin_errors` look for the mail in the active's twin, and no longer in all three | Only the active writes its twin while all copies work. They harm all three disks as before, so one twin must now do what any of three could |
 
 ## The commit rule
 

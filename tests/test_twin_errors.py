@@ -51,14 +51,29 @@ class TwinErrors(ClusterCase):
     def overwrite_logs(self, failing: str, **options: int) -> None:
         older = {node.id: (node.data / "db0/log").read_bytes() for node in self.nodes}
         self.deliver()
-        # A twin is written after its log, and the reply waits for only two copies.
-        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "the mail in each twin")
+        self.holder = self.active()
+        self.assertTrue(self.has_mail(self.holder, "twin"))
 
         def harm(node: Node) -> None:
             (node.data / "db0/log").write_bytes(older[node.id] + b"x" * 200_000)
             self.disks[node].lie("read_error", f"db0/{failing}", **options)
 
         self.restart_after(harm)
+
+    def test_a_passive_writes_its_twin_only_while_the_other_is_out(self) -> None:
+        passive, other = self.cluster.others(self.active())
+        # A passive hears with the next records that the other has caught up.
+        for number in range(2):
+            self.cluster.living().lmtp().deliver(USER, mail.message(number, 1000))
+        self.deliver()
+        self.assertEqual([self.has_mail(it, "twin") for it in (self.active(), passive, other)], [True, False, False])
+        other.kill()
+
+        def reaches_its_twin() -> bool:
+            passive.lmtp().deliver(USER, MESSAGE)
+            return self.has_mail(passive, "twin")
+
+        wait_until(reaches_its_twin, "the mail in the passive's twin")
 
     def test_an_overwritten_log_is_mended_though_one_read_of_it_fails(self) -> None:
         self.overwrite_logs("log", limit=1)
@@ -77,15 +92,14 @@ class TwinErrors(ClusterCase):
     def start_once_with_a_lie(self, fault: str, files: str) -> None:
         older = {node.id: (node.data / "db0/log").read_bytes() for node in self.nodes}
         self.deliver()
-        wait_until(lambda: all(self.has_mail(it, "twin") for it in self.nodes), "the mail in each twin")
+        holder = self.active()
 
         def harm(node: Node) -> None:
             (node.data / "db0/log").write_bytes(older[node.id] + b"x" * 200_000)
             self.disks[node].lie(fault, files)
 
         self.restart_after(harm)
-        for disk in self.disks:
-            disk.await_count(fault)
+        self.disks[holder].await_count(fault)
         wait_until(lambda: self.cluster.databases()[0]["state"] != "activating", self.cluster.summary)
         # Nothing must happen now, so there is no condition to wait for. A node looks at its twins four times a second.
         time.sleep(2)
@@ -117,7 +131,7 @@ class TwinErrors(ClusterCase):
         wait_until(lambda: all(it.copies()[0]["state"] != "down" for it in self.nodes), "the copies", 120, pause=0.2)
         wait_until(lambda: "read errors" in str(self.cluster.databases()[0]), self.cluster.summary, 60, pause=0.2)
         self.assertEqual(self.cluster.databases()[0]["state"], "waiting")
-        self.assertTrue(all(self.has_mail(it, "twin") for it in self.nodes))
+        self.assertTrue(self.has_mail(self.holder, "twin"))
         for disk in self.disks:
             disk.heal()
         self.assert_mail_is_kept()

@@ -56,7 +56,39 @@ fn so_it_does_just_after_a_switchover() {
 }
 
 #[test]
-fn and_on_disks_that_have_lost_their_twins_and_have_no_room_for_new_ones() {
+fn and_with_the_actives_disk_gone_too_if_one_passive_was_out() {
+    scenario(|cluster, [active, passive]| {
+        let away = NODES
+            .into_iter()
+            .find(|it| ![active, passive].contains(it))
+            .unwrap();
+        stop_clients(cluster);
+        cluster.kill(away);
+        cluster.run_for(3 * SECOND);
+        cluster.save(&[active, passive]);
+        cluster.deliver_to(active, COLD, 60_000).unwrap();
+        cluster.wipe_disk(active);
+        destroy_logs_and_read_the_mail(cluster, passive);
+    });
+}
+
+#[test]
+fn the_loss_of_every_twin_in_a_power_cut_costs_no_mail() {
+    scenario(|cluster, [active, _]| {
+        cluster.deliver_to(active, COLD, 60_000).unwrap();
+        for node in NODES {
+            cluster.cut_power(node);
+            let twin = cluster.file(FileKind::Twin);
+            cluster.disk(node).inner().truncate(twin, 0);
+        }
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        cluster.await_health();
+        cluster.read_inbox(active, COLD).unwrap();
+    });
+}
+
+#[test]
+fn deletions_outlast_that_on_disks_that_have_lost_their_twins_and_have_no_room_for_new_ones() {
     let script = |cluster: &mut Cluster, [active, _]: [NodeId; 2]| {
         stop_clients(cluster);
         // The copies take their reserves only from a disk that tells its size.

@@ -38,10 +38,9 @@ impl Database {
             "unannounced changes are uncommitted, and in the log's order",
         );
         let ends = self.awaiting_commit.iter().map(|&(end, _)| end);
-        let is_to_come = |end| uncommitted.contains(&end) || end > store.saved_twice();
         check(
-            ends.clone().is_sorted() && ends.clone().all(is_to_come),
-            "jobs await commits or checkpoints that are to come, in the log's order",
+            ends.clone().is_sorted() && ends.clone().all(|end| uncommitted.contains(&end)),
+            "jobs await commits that are to come, in the log's order",
         );
 
         let committing = self.awaiting_commit.iter();

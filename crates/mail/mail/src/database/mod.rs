@@ -381,8 +381,10 @@ impl Database {
     fn release(&mut self) {
         let applied = self.replica.store().applied().position;
         self.claims.forget_up_to(applied);
-        let saved = applied.min(self.replica.store().saved_twice());
-        while let Some((_, id)) = self.awaiting_commit.pop_front_if(|(end, _)| *end <= saved) {
+        while let Some((_, id)) = self
+            .awaiting_commit
+            .pop_front_if(|(end, _)| *end <= applied)
+        {
             self.ready.push_back(id);
         }
         while let Some(&(end, id)) = self.awaiting_third_party.first()

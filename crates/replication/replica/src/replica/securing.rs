@@ -23,15 +23,18 @@ impl Replica {
     /// If not, this copy works towards that, and [`Self::secured`] shows when it is done.
     pub fn secure(&mut self, position: Position) -> bool {
         match &mut self.role {
-            Role::Active(active) => active.secure(&self.cx, position),
+            Role::Active(active) => {
+                active.secure(&self.cx, position) && position <= self.cx.store.saved_twice()
+            }
             _ => false,
         }
     }
 
     /// How far this active's log is on three disks, or has what the commit rule takes instead.
+    /// It must also be in a second file here: see [`candor_store::Store::saved_twice`].
     pub fn secured(&self) -> Position {
         match &self.role {
-            Role::Active(active) => active.secured(&self.cx),
+            Role::Active(active) => active.secured(&self.cx).min(self.cx.store.saved_twice()),
             _ => Position(0),
         }
     }

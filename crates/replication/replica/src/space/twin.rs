@@ -1,18 +1,27 @@
-//! What a copy does with its log's twin.
+//! What a copy does with its log's twin: journal/a-twin-on-one-disk.md.
+//!
+//! | commits are on | the active | a passive |
+//! |---|---|---|
+//! | all three copies | writes both files, and syncs the twin | writes and syncs the log |
+//! | fewer | writes and syncs both | writes and syncs both |
 
-use candor_store::{TwinPlan, TwinUse};
+use candor_store::{Position, TwinPlan, TwinUse};
 
 use crate::context::Context;
 
 impl Context {
     pub fn plan_twin(&mut self) {
+        let (as_leader, as_follower) = match self.do_commits_reach_three_copies() {
+            true => (TwinUse::SyncedAlone, TwinUse::Spare),
+            false => (TwinUse::Mirror, TwinUse::Mirror),
+        };
         let as_follower = match self.is_log_current() {
-            true => TwinUse::Mirror,
+            true => as_follower,
             false => TwinUse::Held,
         };
         let (allowed_bytes, tolerated_bytes) = self.space.twin_sizes();
         self.store.plan_twin(TwinPlan {
-            as_leader: TwinUse::Mirror,
+            as_leader,
             as_follower,
             allowed_bytes,
             tolerated_bytes,
@@ -25,6 +34,11 @@ impl Context {
             self.store.note_harmed_twin();
         }
         self.store.patrol_twin(self.now);
+    }
+
+    fn do_commits_reach_three_copies(&self) -> bool {
+        let record = self.coordinator.known.as_ref();
+        record.is_some_and(|it| self.needs_three_disks(it)) && self.sound_through > Position(0)
     }
 
     /// Whether the log has every committed record that this disk ever held. That it could be read
