@@ -37,6 +37,8 @@ pub enum Mix {
     Provider,
     /// Deliveries only: 9% have 2 to 5 recipients, and 1% have 20 to 50; 1,000 users
     Drain,
+    /// Deliveries only, each to one recipient; 1,000 users
+    Single,
     /// 40% deliver, 40% expunge, 20% open; 1,000 users. Candor's files, memory and p99 must stay level
     Steady,
 }
@@ -61,14 +63,14 @@ impl Mix {
                 (Flag, 3),
                 (Expunge, 1),
             ],
-            Self::Drain => &[(Deliver, 100)],
+            Self::Drain | Self::Single => &[(Deliver, 100)],
             Self::Steady => &[(Deliver, 40), (Expunge, 40), (Open, 20)],
         }
     }
 
     pub fn users(self) -> usize {
         match self {
-            Self::Basic | Self::Drain | Self::Steady => 1000,
+            Self::Basic | Self::Drain | Self::Single | Self::Steady => 1000,
             Self::Provider => 30_000,
         }
     }
@@ -77,7 +79,7 @@ impl Mix {
     pub fn connected_users(self) -> usize {
         match self {
             Self::Basic | Self::Provider | Self::Steady => 2000,
-            Self::Drain => 0,
+            Self::Drain | Self::Single => 0,
         }
     }
 
