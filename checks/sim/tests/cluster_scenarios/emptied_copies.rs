@@ -111,8 +111,9 @@ fn nor_is_one_whose_refilling_broke_off_during_an_activation() {
                 .into_iter()
                 .for_each(|it| cluster.start(it));
             cluster.run_for(4 * SECOND);
-            cluster.vouch_for_silent_nodes();
             let has_some = |it: &Cluster| it.replica(emptied).store().durable() > Position::START;
+            assert!(!has_some(cluster), "it did not wait for the operator");
+            cluster.vouch_for_silent_nodes();
             assert!(cluster.run_until(8 * SECOND, has_some));
             [holder, emptied]
                 .into_iter()

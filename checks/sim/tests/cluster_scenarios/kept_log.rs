@@ -84,8 +84,8 @@ fn the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log()
         let can_put_off = |it: &Cluster, node| it.replica(node).store().can_put_off_read_back();
         while can_put_off(cluster, active) || can_put_off(cluster, passive) {
             cluster.deliver_to(active, COLD, LONG).unwrap();
-            cluster.run_for(PROMPT);
         }
+        cluster.run_for(PROMPT);
         assert_eq!(cluster.count(Path::LogKept), 0);
         let both_keep = |it: &Cluster| [active, passive].iter().all(|&at| kept_bytes(it, at) > 0);
         assert!(cluster.run_until(7 * SECOND, both_keep));

@@ -58,8 +58,16 @@ fn a_copy_that_was_verified_before_the_active_knew_its_commits_is_verified_again
         };
         cluster.pause(acker);
         cluster.start(NEW);
-        cluster.run_for(4 * SECOND);
+        let resume_at = cluster.now() + 4 * SECOND;
+        let is_verifying = |it: &Cluster| it.status(NEW).is_some_and(|it| it.verified.is_some());
+        assert!(cluster.run_until(4 * SECOND, is_verifying));
+        cluster.run_for(resume_at - cluster.now());
+        assert!(
+            !is_verifying(cluster),
+            "the first verification has not ended"
+        );
         cluster.resume(acker);
+        assert!(cluster.run_until(4 * SECOND, is_verifying));
         cluster.await_move();
     });
 }
