@@ -41,17 +41,26 @@ impl World<'_> {
             return self.repeat(self.sent.len() - 1);
         }
         let (person, folder) = (usize::from(who.as_str() == BOB), FOLDERS[self.below(2)]);
-        // So would mail for the source of a COPY, whose next MODSEQ is held though it is not used.
-        let folder = match &call.request.operation {
-            Operation::Change(Change::Copy {
-                to, remove: false, ..
-            }) => to.as_str(),
-            _ => folder,
-        };
         let (change, uploaded) = self.append(person, folder);
         self.make(person, change, &uploaded);
         let is_closed = self.lone.read(|pages| Mailbox::open(pages, who).map(drop));
         self.reached.passings += u32::from(is_closed.is_err());
+        // A COPY holds the next MODSEQ of its source without using it, so mail that passes skips one.
+        if let Operation::Change(Change::Copy {
+            folder: source,
+            to,
+            remove: false,
+            ..
+        }) = &call.request.operation
+            && let Some((_, Ok(Answer::Appended { uid, .. }))) = self.sent.last()
+            && let Some(plain) = self.accounts[person].folders.get_mut(folder)
+            && is_closed.is_err()
+            && plain.id == *source
+            && to != folder
+        {
+            plain.modseq += 1;
+            plain.messages.get_mut(&uid.0).unwrap().modseq = ModSeq(plain.modseq);
+        }
     }
 
     pub(super) fn assert_converted(&mut self) {
