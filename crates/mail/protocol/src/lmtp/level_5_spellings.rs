@@ -73,3 +73,27 @@ fn mixed_spellings(key: String, foldings: &[&Folding]) -> Vec<String> {
     }
     found
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_of_folded_letter_is_found() {
+        for (key, user) in [
+            ("ար\u{565}\u{582}իկ", "ար\u{587}իկ"),
+            ("5\u{3bc}m.weiss", "5\u{b5}m.weiß"),
+            ("\u{3c9}\u{3b9}δή", "\u{1ff3}δή"),
+            ("fifi", "\u{fb01}\u{fb01}"),
+            ("ss.ss.ss.ss.ss.ss.ss", "ß.ß.ß.ß.ß.ß.ß"),
+        ] {
+            let found = guesses(format!("{key}@x.test"));
+            assert!(found.contains(&format!("{user}@x.test")), "{user}");
+        }
+    }
+
+    #[test]
+    fn a_key_without_such_letters_costs_one_look_up() {
+        assert_eq!(guesses("ali@first.test".into()), ["ali@first.test"]);
+    }
+}
