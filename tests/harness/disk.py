@@ -29,7 +29,9 @@ class File:
                         os.pwrite(file.fileno(), data, offset)
                     elif size := path.stat().st_size:
                         # A twin is a ring as long as its file.
-                        os.pwrite(file.fileno(), data[: size - offset % size], offset % size)
+                        before_end = size - offset % size
+                        os.pwrite(file.fileno(), data[:before_end], offset % size)
+                        os.pwrite(file.fileno(), data[before_end:size], 0)
                 os.fsync(file.fileno())
 
     def size(self):
