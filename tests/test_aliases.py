@@ -196,9 +196,16 @@ class Renames(NamesCase):
             return session.status("INBOX", "MESSAGES UIDNEXT UIDVALIDITY HIGHESTMODSEQ")
 
     def shown(self, user):
-        """A node says only where the account belongs, if its database is slow to answer."""
+        """The API's answer and the command's. Both say only where the account belongs, if its database is slow."""
         admin = self.cluster.living().admin
-        return wait_until(lambda: (it := admin("GET", f"/v1/users/{user}"))["available"] and it, "the account")
+
+        def printed():
+            result = self.cluster.command("user show", user)
+            self.assertTrue(result.returncode == 0 or "does not answer just now" in result.stderr, result.stderr)
+            return result.stdout
+
+        answer = wait_until(lambda: (it := admin("GET", f"/v1/users/{user}"))["available"] and it, "the account")
+        return answer, wait_until(printed, "the command to show the account")
 
     def test_everything_follows_the_new_name(self):
         node, port = self.start(databases=3, users=2).nodes[0], f"127.0.0.1:{claim_ports()}"

@@ -1,5 +1,6 @@
 """Failovers in a fleet that is so large and so idle that its links doze."""
 
+import os
 import re
 import time
 
@@ -25,9 +26,11 @@ class IdleFleet(ClusterCase):
 
     def setUp(self):
         super().setUp()
+        # The syncs of ext4 reach the machine's disk, so they count towards the limit. Mounting it needs root.
+        file_system = "ext4" if os.geteuid() == 0 else "tmpfs"
         self.cluster = cluster = NetworkCluster(self.folder, nodes=18, databases=1, users=1, cache_mib=8)
         # A passive tells its active when its room changes, so no other test may write to its disk.
-        small_disks.mount(self, cluster, [3000] * len(cluster.nodes))
+        small_disks.mount(self, cluster, [3000] * len(cluster.nodes), file_system)
         self.addCleanup(cluster.destroy)
         cluster.start()
         # The first passives are its neighbours, with which it keeps comparing clocks and health.

@@ -2,11 +2,15 @@
 
 import json
 import shutil
+import time
 
 from harness.archive import ArchiveCase
 from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
+
+# Logins wait for the operator if the archive ends longer than this before the plan is made.
+LATE_PLAN_SECONDS = 10
 
 
 class RestoreCase(ArchiveCase):
@@ -24,11 +28,13 @@ class RestoreCase(ArchiveCase):
             self.deliver(self.users())
         self.saved = self.all_mail()
         self.homes = [self.cluster.database_of(user) for user in self.users()]
+        before_flush = time.monotonic()
         self.flush()
         self.cluster.destroy()
         self.bucket = MeteredBucket(self.archive.path)
         self.addCleanup(self.bucket.shutdown)
         self.fleet = RestoringFleet(self.folder / "new", self.bucket, self.nodes, "--archive-key", self.key)
+        self.may_plan_be_late = time.monotonic() - before_flush > LATE_PLAN_SECONDS - 1
         self.addCleanup(self.fleet.destroy)
         self.fleet.etcd.start()
 
@@ -42,8 +48,8 @@ class RestoreCase(ArchiveCase):
         wait_until(lambda: online() == wanted, lambda: f"only {wanted} online:\n{self.fleet.summary()}")
 
     def mailbox(self, user, cluster=None):
-        """Logins wait for the operator if the source was lost long enough before the plan was made."""
-        if cluster is not None and cluster is not self.cluster:
+        """After a plan that was made in time, logins must work without the operator."""
+        if cluster not in (None, self.cluster) and self.may_plan_be_late:
             home = self.homes[self.users().index(user)]
             cluster.living().admin("POST", f"/v1/databases/{home}/confirm-accounts")
         return super().mailbox(user, cluster)

@@ -11,6 +11,8 @@ from harness.system import wait_until
 
 USER = address(0)
 DIRECTORY_PAGE = 3
+# Neither OK nor NO would be true of a change that is half made.
+HALF_MADE = rb"\A(\* OK .*\n)*\* BYE \[UNAVAILABLE\] It is not known .*\n\Z"
 
 
 class Salvage(ClusterCase):
@@ -59,9 +61,8 @@ class Salvage(ClusterCase):
         # These push that entry out of the head page, to its leaf.
         session.ok(f"STORE 6001:6200 +FLAGS.SILENT ({'k' * 200})")
         self.lose_the_needle()
-        # It is half made, so neither OK nor NO would be true.
         session.socket.sendall(f"a STORE 1:* +FLAGS.SILENT ({'w' * 200})\r\n".encode())
-        self.assertRegex(session.input.read(), rb"\A(\* OK .*\n)*\* BYE \[UNAVAILABLE\] It is not known .*\n\Z")
+        self.assertRegex(session.input.read(), HALF_MADE)
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
@@ -71,27 +72,42 @@ class Salvage(ClusterCase):
         self.assertLess(len(lost), 1000)
         self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))) + len(lost), 8192)
 
-    def test_a_lost_leaf_of_flags_costs_no_mail(self):
+    def lose_a_leaf_of_flags(self, earlier=0):
+        """Of the last 2,000 messages, which follow that many earlier ones."""
         self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
         session = self.cluster.living().imap(USER)
-        session.ok(multiappend("INBOX", [mail.message(number, 300) for number in range(2000)]))
+        for first in range(0, earlier + 2000, 2000):
+            session.ok(multiappend("INBOX", [mail.message(first + number, 300) for number in range(2000)]))
         session.ok("SELECT INBOX")
         session.ok("STORE 1 +FLAGS (NEEDLE)")
-        session.ok("STORE 1000 +FLAGS (needle)")
+        session.ok(f"STORE {earlier + 1000} +FLAGS (needle)")
         # With these the runs of flags fill several leaves.
-        for uid in range(1, 2000, 8):
+        for uid in range(earlier + 1, earlier + 2000, 8):
             session.ok(f"STORE {uid} +FLAGS.SILENT (k{uid % 128:0>110})")
         for name in ("A", "B"):
             session.ok(f"CREATE {name}")
-            session.ok(f"COPY 1:999,1001:* {name}")
+            session.ok(f"COPY {earlier + 1}:{earlier + 999},{earlier + 1001}:* {name}")
         self.lose_the_needle()
-        self.assertEqual(session.run("FETCH 1000 FLAGS").status, "NO")
+        return session
+
+    def test_a_lost_leaf_of_flags_costs_no_mail(self):
+        self.assertEqual(self.lose_a_leaf_of_flags().run("FETCH 1000 FLAGS").status, "NO")
+        self.assert_only_flags_are_lost(2000)
+
+    def test_a_lost_leaf_of_flags_that_stops_a_store_costs_no_mail(self):
+        session = self.lose_a_leaf_of_flags(earlier=6000)
+        # So long a keyword lies in each entry, and the STORE takes several steps to reach the leaf.
+        session.socket.sendall(f"a STORE 1:* +FLAGS.SILENT ({'w' * 200})\r\nb LOGOUT\r\n".encode())
+        self.assertRegex(session.input.read(), HALF_MADE)
+        self.assert_only_flags_are_lost(8000)
+
+    def assert_only_flags_are_lost(self, messages):
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
         self.assertEqual(result.returncode, 3, result.stderr)
         self.assertIn('LOST: in "INBOX", the later changes to the flags of', result.stdout)
-        self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))), 2000)
+        self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))), messages)
 
 
 class GivingUp(ArchiveCase):

@@ -25,6 +25,8 @@ from harness.system import wait_until
 USER = address(0)
 REPEAT = b"X-Sieve-Possible-Repeat: yes\r\n"
 NOTICE = "notice"
+# The most that are under way at once.
+SENDINGS_OF_AN_ACCOUNT = 4
 PIGEONHOLE = """
 postmaster_address = postmaster@example.test
 protocol lda {{
@@ -167,6 +169,7 @@ class Filing(SieveCase):
         for index, user in enumerate(users):
             ManageSieve(self.node, user).install(script + 'redirect :copy "far@away.test";' * (index % 2))
         tries, stopping, kills = Counter(), threading.Event(), 4
+        first_epochs = {id: it["epoch"] for id, it in self.cluster.databases().items()}
 
         def deliver(index):
             """As a mail server does: again, until it hears 250."""
@@ -212,6 +215,11 @@ class Filing(SieveCase):
                 # Only the death of the node that is sending it repeats a redirect.
                 self.assertIn(all_relayed[number], range(1, 2 + kills) if index % 2 else [0], number)
                 self.assertLessEqual(unmarked[number], 1, number)
+            # An active that goes leaves in doubt only those that it was sending.
+            database = self.cluster.database_of(user)
+            failovers = self.cluster.databases()[database]["epoch"] - first_epochs[database]
+            repeats = sum(all_relayed[number] - index % 2 for number in sender.result())
+            self.assertLessEqual(repeats, SENDINGS_OF_AN_ACCOUNT * failovers, user)
         self.assert_copies_identical()
 
 

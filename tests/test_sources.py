@@ -84,7 +84,15 @@ class OneCopy(LyingCase):
 
     def test_patch_that_is_itself_lost(self):
         self.use_only("exact_patches")
-        writes = self.write_mail(0).of_a_body()
+
+        def write_a_page_amid_bodies():
+            """One write can cover adjacent pages. Those around this one are never written again."""
+            writes = self.write_mail(0)
+            bodies = writes.new.keys() - writes.index
+            inner = [it for it in bodies if {it - 1, it + 1} <= bodies]
+            return inner and writes.only([max(inner)])
+
+        writes = wait_until(write_a_page_amid_bodies, "three adjacent pages of mail")
         active = self.roles(0)[0]
         [page] = writes.new
         active.fault("script", fault="drop", database=0, file="pages", page=page, times=2)
@@ -95,12 +103,9 @@ class OneCopy(LyingCase):
             active.fault("drop-page-cache")
         self.assertEqual(active.ledger()["effective"]["drop"], 2)
         self.assertEqual(writes.wrong_on(active), [])
-        # A dropped write may have covered the page's neighbours too.
-        detected = active.count("pages_detected")
-        wait_until(lambda: len(self.cluster.incidents()) >= detected, "the incidents")
-        found = [it["page"] for it in self.cluster.incidents()]
-        self.assertEqual([found.count(page), len(found), active.count("pages_repaired")], [3, detected, detected])
-        self.assertEqual(set(found), set(range(min(found), max(found) + 1)))
+        self.assertEqual([active.count("pages_detected"), active.count("pages_repaired")], [3, 3])
+        wait_until(lambda: len(self.cluster.incidents()) >= 3, "the incidents")
+        self.assertEqual([it["page"] for it in self.cluster.incidents()], [page] * 3)
         # The first repair needs a patch. The others may come from the copy's own memory.
         self.assert_only_source(active, "exact_patches")
         self.check_history()

@@ -194,7 +194,8 @@ class Restored(AccountSteps, ArchiveCase):
         self.start(databases=1, users=2)
         self.flush()
         self.archive.cut_off()
-        self.refusal("user suspend", LOCKED_OUT)
+        self.assertIn("the order is in force, but the archive lacks it", self.refusal("user suspend", LOCKED_OUT))
+        self.assertEqual(self.login_result(LOCKED_OUT), "CONTACTADMIN")
         in_parallel(lambda node: node.kill(), self.cluster.nodes)
         self.archive.reconnect()
 

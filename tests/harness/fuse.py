@@ -43,6 +43,7 @@ class Disk:
     def __init__(self, mount_point, backing, log, seed=0, buffered=False):
         self.mount_point = mount_point
         self.backing = backing
+        self.log = log
         mount_point.mkdir(parents=True, exist_ok=True)
         backing.mkdir(parents=True, exist_ok=True)
         # A test's own folder can have too long a name for a socket.
@@ -112,8 +113,11 @@ class Disk:
     def count(self, fault, files="*"):
         return sum(n for file, n in self.ledger().get(fault, {}).items() if fnmatch(file, files))
 
-    def has_lied(self):
-        return any(map(self.count, (*WRITE_LIES, *READ_LIES, "ignore_sync", "rot")))
+    def seconds_since_first_lie(self):
+        """Zero if it has not lied."""
+        lies = (*WRITE_LIES, *READ_LIES, "ignore_sync", "rot")
+        entries = (json.loads(line) for line in self.log.read_text().split("\n")[:-1] if line.startswith("{"))
+        return next((time.time() - it["time"] for it in entries if it["fault"] in lies), 0)
 
     def await_count(self, fault, least=1, files="*"):
         what = lambda: f"{least} of {fault} in {files}, or the test is vacuous: {self.ledger()}"

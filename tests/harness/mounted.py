@@ -10,6 +10,9 @@ from .history import OK, Exchange
 from .skewed import SkewedLoad
 from .system import in_parallel, wait_until
 
+# A disk is named at its third episode of lies, and episodes begin at least five seconds apart.
+THREE_EPISODES_SECONDS = 10
+
 
 class MountedCase(FaultCase):
     """Far more mail than the caches hold. The victim leads some databases and follows others."""
@@ -43,7 +46,7 @@ class MountedCase(FaultCase):
             try:
                 FaultCase.make_active(self, node, databases)
             except AssertionError as error:
-                if "keeps lying" in str(error) and self.disks[node].has_lied():
+                if "keeps lying" in str(error) and self.disks[node].seconds_since_first_lie() >= THREE_EPISODES_SECONDS:
                     self.clear_name(node)
                 elif "is repairing; nothing was moved" not in str(error):
                     raise
