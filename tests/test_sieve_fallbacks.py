@@ -33,6 +33,22 @@ class BesideTheSitesScript(AccountSteps, SieveCase):
             self.assertEqual(filed(self.node.imap(USER)), [])
         self.assertEqual([it[1] for it in self.relay.taken], ["log@far.test"])
 
+    def test_accepted_mail_is_not_dropped_with_the_redirect_of_a_rejected_delivery(self):
+        self.start_with(1, site='require "copy"; redirect :copy "far@away.test";', has_relay=True, databases=1)
+        ManageSieve(self.node, USER).install(
+            'require ["envelope", "reject", "subaddress"];'
+            'if envelope :detail "to" "old" { reject "no"; } else { redirect "far@away.test"; }'
+        )
+        self.relay.mood, details = "450", {1: ["+new"], 2: ["+old", "+new"]}
+        for number in details:
+            message = numbered(number)
+            for detail in details[number]:
+                codes = self.codes(message, recipients=[USER.replace("@", detail + "@")])
+                self.assertEqual(codes, [550 if detail == "+old" else 250])
+        self.relay.mood = "550"
+        self.await_relayed(0)
+        self.assertEqual([it[1] for it in filed(self.node.imap(USER))], ["1", "2", NOTICE, NOTICE])
+
     def test_the_account_cannot_discard_what_is_kept_since_the_sites_redirect_was_refused(self):
         self.start_with(1, site='redirect "log@far.test";', has_relay=True, databases=1)
         ManageSieve(self.node, USER).install("discard;")

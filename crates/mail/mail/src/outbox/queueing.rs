@@ -80,6 +80,7 @@ impl Mailbox<'_> {
             let is_full = ids.len() >= MAX_OUTBOX_REDIRECTS || bytes >= MAX_OUTBOX_BYTES;
             // Another address has asked for it, or the mail server has brought the message again.
             if !ids.insert(redirect.envelope.id.0) {
+                self.add_fallback(pages, redirect, is_filed)?;
                 continue;
             }
             if is_full {
@@ -94,6 +95,30 @@ impl Mailbox<'_> {
             self.add_queued(pages, &queued)?;
             bytes += entry.bytes;
             shared = Some(entry);
+        }
+        Ok(())
+    }
+
+    /// The entry that waits may be of a delivery that was rejected. It now stands for this one too,
+    /// whose message must not be dropped with it.
+    fn add_fallback(
+        &self,
+        pages: &mut dyn WritePages,
+        redirect: &Outgoing,
+        is_filed: bool,
+    ) -> Result<()> {
+        let id = redirect.envelope.id;
+        if let Some(flags) = redirect.fallback_flags.clone()
+            && let Some(waiting) = self.queued(pages, id)?.filter(|it| it.is_expendable)
+        {
+            let queued = Queued {
+                is_expendable: false,
+                is_filed,
+                system_flags: flags.system,
+                keywords: flags.keywords,
+                ..waiting
+            };
+            records::put(pages, self.tree()?, &keys::outbox(id), &queued)?;
         }
         Ok(())
     }
