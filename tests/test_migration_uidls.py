@@ -146,6 +146,25 @@ class Uidls(test_migration_reports.Moving):
             self.cluster.command("user pop3", USER, *options).check_returncode()
             self.assertEqual([int(it[:8], 16) for it in uidls(self.node.entry["pop3"])], uids)
 
+    def test_a_pass_after_the_cut_over_heeds_the_keyword_that_it_is_given(self):
+        dovecot = self.source_with_keywords()
+        self.assertEqual(self.migrate(dovecot, "--pop3-deleted-flag", "Popped", "--final"), (0, "identical"))
+        dovecot.imap(USER).ok("APPEND INBOX (Popped)", mail.message("late"))
+        self.assertEqual(self.migrate(dovecot, "--pop3-deleted-flag", "Popped"), (0, "identical"))
+        self.assert_offers_what(dovecot, 1)
+
+    def test_an_export_does_not_settle_what_nobody_has_said(self):
+        dovecot = self.source_with_keywords()
+        self.migrate(dovecot, "--pop3-deleted-flag", "Popped")
+        dovecot.imap(USER).ok("APPEND INBOX (Popped)", mail.message("late"))
+        self.migrate(dovecot, "--final")
+        self.assert_pop3_waits()
+        self.cluster.command("user export", USER, self.folder / "out").check_returncode()
+        self.cluster.command("user delete", USER, "--yes").check_returncode()
+        self.cluster.command("user add", USER, "--password", PASSWORD).check_returncode()
+        self.assertEqual(self.migrate(self.folder / "out")[0], 0)
+        self.assert_pop3_waits()
+
     def test_mail_stays_withheld_under_a_new_uidvalidity(self):
         dovecot = self.source_with_keywords()
         self.assertEqual(self.migrate(dovecot, "--uidls-from", f"pop3://{dovecot.pop3}"), (0, "identical"))

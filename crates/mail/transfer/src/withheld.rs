@@ -27,17 +27,9 @@ pub struct Withholding {
 }
 
 impl<S: MailService> Account<S> {
-    /// After a pass. What has been settled by the cut-over stays as it is.
-    pub async fn withhold_after_pass(&self, withheld: &Withheld) -> Result<Withholding> {
-        self.withhold(withheld, false).await
-    }
-
-    /// On the operator's word, which replaces all that was known.
-    pub async fn withhold_as_told(&self, withheld: &Withheld) -> Result<Withholding> {
-        self.withhold(withheld, true).await
-    }
-
-    async fn withhold(&self, withheld: &Withheld, is_order: bool) -> Result<Withholding> {
+    /// The operator's word replaces all that was known. Without it, what the cut-over has settled stays as it is.
+    pub async fn withhold(&self, withheld: &Withheld) -> Result<Withholding> {
+        let is_order = matches!(withheld, Withheld::Nothing | Withheld::WithKeyword(_));
         let inbox = self.origins(&[INBOX.into()]).await?.pop();
         let inbox = inbox.ok_or(Error::BadAnswer("no INBOX"))?;
         let Some(transfer) = inbox.transfer else {
@@ -52,7 +44,7 @@ impl<S: MailService> Account<S> {
             let mut migrated = self.inventory(inbox.folder.id).await?;
             migrated.retain(|it| it.uid < transfer.uid_next && !it.flags.keywords.is_empty());
             kept.remove(&UNDECIDED);
-            if matches!(withheld, Withheld::Nothing | Withheld::WithKeyword(_)) {
+            if is_order {
                 kept.retain(|_, name| **name != *WITHHELD);
             }
             let is_offered =

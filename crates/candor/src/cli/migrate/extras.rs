@@ -133,7 +133,7 @@ impl Extras {
                 None if is_listed => &Withheld::AsListed,
                 None => &Withheld::Unknown,
             };
-            outcome.is_pop3_undecided = account.withhold_after_pass(withheld).await?.is_undecided;
+            outcome.is_pop3_undecided = account.withhold(withheld).await?.is_undecided;
         }
         Ok(())
     }

@@ -46,7 +46,7 @@ impl DecidePop3 {
         let withheld = (self.statement.withheld())
             .context("give --pop3-deleted-flag or --pop3-hid-nothing")?;
         let account = remote::account(client, 0, self.address);
-        let messages = account.withhold_as_told(&withheld).await?.messages;
+        let messages = account.withhold(&withheld).await?.messages;
         say(format_args!(
             "POP3 leaves out {}",
             count(messages as u64, "message")

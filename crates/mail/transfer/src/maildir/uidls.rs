@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use candor_mail::{INBOX, Uid};
 use candor_protocol::MailService;
-use candor_protocol::pop3::uidls::{WITHHELD, decode, usual};
+use candor_protocol::pop3::uidls::{UNDECIDED, WITHHELD, decode, usual};
 
 use super::format::{UID_LIST, parse_uidls};
 use super::survey::survey;
@@ -16,7 +16,7 @@ use crate::{Account, Error, Excluded, Result};
 /// The messages that POP3 does not offer, in the form of one part of the stored UIDLs. Dovecot ignores it.
 const WITHHELD_LIST: &str = "candor-pop3-withheld";
 
-/// After a pass. A name that is kept already stays. Tells whether the Maildir lists what POP3 withheld.
+/// After a pass. A name that is kept already stays. Tells whether the Maildir lists all that POP3 withheld.
 pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<bool> {
     let read = move || {
         let root = Directory::root(&root)?;
@@ -38,9 +38,9 @@ pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> 
         .folder
         .uid_validity;
     kept.retain(|&uid, name| name.as_bytes() != usual(validity, uid));
-    if let Some(list) = &withheld {
-        kept.extend(decode(validity, list).unwrap_or_default());
-    }
+    let mut withheld = withheld.and_then(|list| decode(validity, &list));
+    let is_complete = (withheld.as_mut()).is_some_and(|it| it.remove(&UNDECIDED).is_none());
+    kept.extend(withheld.unwrap_or_default());
     if kept.is_empty() {
         return Ok(false);
     }
@@ -49,7 +49,7 @@ pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> 
     if kept != before {
         account.store_uidls(validity, &kept).await?;
     }
-    Ok(withheld.is_some())
+    Ok(is_complete)
 }
 
 /// INBOX may have a directory of its own.
@@ -84,8 +84,12 @@ pub async fn add_uidls(draft: &Draft, account: &Account<impl MailService>) -> Re
     // A salvage goes on if this fails, so the list must stay whole.
     (fs::write(&next, text).and_then(|()| fs::rename(&next, &path))).map_err(Error::file(&path))?;
     let withheld = kept.iter().filter(|it| **it.1 == *WITHHELD);
-    let lines = String::from_iter(withheld.map(|(uid, _)| format!("{} \n", uid.0)));
+    let mut lines = String::from_iter(withheld.map(|(uid, _)| format!("{} \n", uid.0)));
     if !lines.is_empty() {
+        // Otherwise the list would pass for complete.
+        if let Some(end) = kept.get(&UNDECIDED) {
+            lines += &format!("{} {end}\n", UNDECIDED.0);
+        }
         let path = draft.path().join(WITHHELD_LIST);
         fs::write(&path, format!("1 {}\n{lines}", validity.0)).map_err(Error::file(&path))?;
     }
