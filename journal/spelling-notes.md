@@ -14,7 +14,9 @@ A note is an alias record that names a spelling, and no account. So it needs no 
 Several spellings of one key take the numbers 0, 1 and so on, by the swap that aliases already use. No collision need be refused.
 
 **The other half.** I first meant the policy service to refuse `strasse@`, since it alone sees the exact address. But an operator may have a Postfix alias from `strasse@` to `straße@`, which that would break, and the map may be used alone.
-So LMTP follows the notes too. An exact address always wins, and mail for a spelling that could mean two accounts is refused. The price: once `weiss@` is deleted, its mail goes to `weiß@` if that exists.
+So LMTP follows the notes too. An exact address always wins, and mail for a spelling that could mean two accounts is refused.
+At first that had a price: once `weiss@` was deleted, its mail went to `weiß@`, who may be another person. So LMTP now asks whether an account has had the given spelling, and bounces the mail if so.
+That costs one more read, and only for mail that goes by another spelling. A removed alias leaves no record, so its mail can still go to the other spelling.
 
 **Accounts that exist.** `upgrade finish` lists all addresses, 64 databases at a time, and saves the notes before it raises the level. New nodes save notes at level 5 too, so no address can slip between the two.
 Until then the old guessing stays, in `lmtp/level_5_spellings.rs`: without it a rolling upgrade would bounce mail that 0.4.0 took.

@@ -74,6 +74,21 @@ class Spellings(WithPostfix, ClusterCase):
             lmtp.send(b"MAIL FROM:<>\r\nRCPT TO:<fifi@example.test>\r\n")
             self.assertEqual([lmtp.reply()[0] for _ in range(2)], [250, 550])
 
+    def test_mail_for_a_deleted_account_reaches_nobody_with_another_spelling(self):
+        self.start(databases=3, users=1)
+        gone, stays = ["strasse@example.test", "weiß@example.test"], [SHARP, "weiss@example.test"]
+        self.add(*gone, *stays)
+        for address in gone:
+            self.cluster.command("user delete", address, "--yes").check_returncode()
+        self.start_postfix()
+        self.assertEqual([self.send(it) for it in stays], [250, 250])
+        with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
+            self.assertEqual(lmtp.code_for(b"MAIL FROM:<> SMTPUTF8"), 250)
+            recipients = [*gone, "strasse+news@example.test", "\u017ftrasse@example.test"]
+            codes = [lmtp.code_for(f"RCPT TO:<{it}>".encode()) for it in recipients]
+        # No account has had the last spelling.
+        self.assertEqual(codes, [550, 550, 550, 250])
+
 
 class Upgrade(WithPostfix, Steps, ClusterCase):
     uses_etcd = True

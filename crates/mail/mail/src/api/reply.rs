@@ -341,7 +341,7 @@ pub enum Refusal {
     #[error("the mailbox was too busy to begin the change")]
     FoundBusy,
     /// Never crosses a link. Only an LMTP recipient gets it.
-    #[error("the address is not in use, and several accounts have other spellings of it")]
+    #[error("the address is not in use, and it is not certain which account is meant")]
     AmbiguousAddress,
 }
 

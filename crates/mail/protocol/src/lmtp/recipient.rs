@@ -214,12 +214,16 @@ async fn find_by_spelling(
     {
         return Err(Refusal::AmbiguousAddress);
     }
+    let found = in_use.pop().transpose()?;
+    if found.is_some() && spellings::may_have_had_account(service, address).await? {
+        return Err(Refusal::AmbiguousAddress);
+    }
     // To its scripts and its trace fields, the address is one of its aliases.
     let as_alias = |found| Found {
         has_aliases: true,
         ..found
     };
-    Ok(in_use.pop().transpose()?.map(as_alias))
+    Ok(found.map(as_alias))
 }
 
 /// An account without room is an error. Saving the message weighs it again, exactly.

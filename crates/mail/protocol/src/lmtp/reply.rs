@@ -40,7 +40,7 @@ impl Reply {
     pub const UNKNOWN_PARAMETER: Self = Self("555 5.5.4 Unsupported parameter");
 
     pub const AMBIGUOUS: Self =
-        Self("550 5.1.4 Several users have addresses like this; spell it exactly");
+        Self("550 5.1.4 No user has exactly this address; check its spelling");
     pub const NO_SUCH_USER: Self = Self("550 5.1.1 No such user");
     pub const OVER_QUOTA: Self = Self("552 5.2.2 The mailbox is over its quota");
     pub const TOO_BIG: Self = Self("552 5.3.4 The message is too big");

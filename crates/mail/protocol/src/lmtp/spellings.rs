@@ -33,3 +33,14 @@ pub(super) async fn others(
     found.retain(|it| it != given);
     Ok(found)
 }
+
+/// Whether mail for an address that is not in use may be meant for an account that once had it.
+/// That mail must not reach someone else. Below level 6 the database may be unable to tell.
+pub(super) async fn may_have_had_account(
+    service: &impl MailService,
+    given: &Address,
+) -> Result<bool, Refusal> {
+    let query = Operation::Query(Query::HadAccount);
+    Ok(service.level() < SPELLING_NOTES_LEVEL
+        || service.ask(given, query).await? != Answer::Seen(false))
+}
