@@ -28,6 +28,19 @@ class Firewall(WebhookRequest):
         self.end_headers()
 
 
+class Forbidding(WebhookRequest):
+    """It answers 403 to a request that has a certain word, and `code` to any other."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        code = 403 if b"poison" in body else self.server.code
+        if code == 200:
+            self.server.taken.append((self.headers, body))
+        self.server.refused += code == 403
+        self.send_response(code)
+        self.end_headers()
+
+
 class Surroundings(ClusterCase):
     def setUp(self):
         super().setUp()
@@ -51,6 +64,17 @@ class Surroundings(ClusterCase):
         self.assertEqual(self.node.imap().run("LOGIN my-secret x").status, "NO")
         wait_until(lambda: "the name is no address" in self.node.logged(), "the event of the refusal")
         self.assertNotIn("my-secret", self.node.logged())
+
+    def test_entras_email_counts_only_if_entra_has_verified_it(self):
+        entra = "https://login.microsoftonline.com/tenant/v2.0"
+        table = {**Issuer(self, [self.key]).table, "issuer": entra}
+        set_auth(self.node, {"oauth": table})
+        self.cluster.wait_healthy()
+        self.assertEqual([self.present(iss=entra, xms_edov=True), self.present(iss=entra)], [b"OK", b"NO"])
+        wait_until(lambda: "set address_claim to upn" in self.node.logged(), "the advice")
+        set_auth(self.node, {"oauth": {**table, "address_claim": "upn"}})
+        self.cluster.wait_healthy()
+        self.assertEqual(self.present(iss=entra, upn=USER), b"OK")
 
     def test_a_keys_url_that_redirects_shows_in_the_status_and_to_the_doctor(self):
         class Moved(http.server.BaseHTTPRequestHandler):
@@ -83,6 +107,35 @@ class Surroundings(ClusterCase):
         wait_until(lambda: len(hook.events()) >= len(names), "the events", 30)
         self.assertEqual([it["folder"] for it in hook.events()], names)
         self.assertGreater(hook.refused, 0)
+
+    def test_one_forbidden_event_holds_up_no_other_and_a_wrong_secret_loses_none(self):
+        hook = Webhook()
+        hook.RequestHandlerClass = Forbidding
+        restart(self.node, f'[events.webhook]\nurl = "{hook.url}"\nevents = ["folder_create"]')
+        self.cluster.wait_healthy()
+        session = self.node.imap(USER)
+
+        def taken():
+            return list({it["id"]: it["folder"] for it in hook.events()}.values())
+
+        for name in ("poison1", "a", "poison2", "b"):
+            session.ok(f"CREATE {name}")
+        wait_until(lambda: taken() == ["a", "b"], "the other events", 15)
+        hook.code, hook.refused = 403, 0
+        for name in "cd":
+            session.ok(f"CREATE {name}")
+        wait_until(lambda: hook.refused >= 6, "several tries")
+        hook.code = 200
+        wait_until(lambda: taken() == list("abcd"), "the events that have waited")
+
+    def test_a_spoilt_end_of_the_history_is_counted(self):
+        self.node.imap(USER).ok("CREATE Last")
+        self.assertEqual(self.cluster.command("user history", USER).stdout.count("Last"), 1)
+        [file] = (self.node.data / "events").glob("*.open")
+        file.write_bytes(file.read_bytes()[:-1] + b"?")
+        shown = self.cluster.command("user history", USER)
+        self.assertNotIn("Last", shown.stdout)
+        self.assertIn("1 stored pieces are damaged", shown.stdout + shown.stderr)
 
     def test_a_session_is_told_whether_a_suspension_or_a_new_password_has_ended_it(self):
         self.cluster.wait_healthy()

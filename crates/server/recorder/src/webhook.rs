@@ -1,13 +1,16 @@
 //! Posts events in batches, in their order, and repeats a batch until it is taken.
 //!
 //! A batch that the server refuses is sent again in smaller ones, since its size or one of its events may be the reason.
+//!
+//! A 403 for one event has two meanings. If the server's secret is wrong, it refuses all events, and they must wait.
+//! If a firewall objects to that one, the others must not. A request that the server should take tells which it is.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use candor_events::Queue;
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use reqwest::{Client, StatusCode, redirect};
 use ring::hmac;
 use tokio::runtime::Handle;
@@ -31,6 +34,8 @@ pub(super) struct Webhook {
     runtime: Handle,
     request_bytes: Cell<usize>,
     requests_taken: Cell<u32>,
+    /// The last event that the server took. Empty before the first.
+    last_taken: RefCell<Bytes>,
 }
 
 impl Webhook {
@@ -52,6 +57,7 @@ impl Webhook {
             runtime: Handle::current(),
             request_bytes: MAX_REQUEST_BYTES.into(),
             requests_taken: 0.into(),
+            last_taken: RefCell::default(),
         })
     }
 
@@ -63,7 +69,7 @@ impl Webhook {
             let events = memchr::memchr_iter(b'\n', &body).count() as u64;
             let is_taken = self.send_until_answered(&body, events > 1);
             if is_taken {
-                self.note_taken();
+                self.note_taken(&body);
             } else if events > 1 {
                 self.request_bytes.set(body.len() / 2);
                 self.requests_taken.set(0);
@@ -74,7 +80,10 @@ impl Webhook {
         }
     }
 
-    fn note_taken(&self) {
+    fn note_taken(&self, body: &[u8]) {
+        let earlier_end = memchr::memrchr(b'\n', &body[..body.len() - 1]);
+        let last = &body[earlier_end.map_or(0, |it| it + 1)..];
+        self.last_taken.replace(Bytes::copy_from_slice(last));
         let taken = (self.requests_taken.get() + 1) % REQUESTS_BEFORE_GROWING;
         self.requests_taken.set(taken);
         if taken == 0 {
@@ -86,14 +95,24 @@ impl Webhook {
     fn send_until_answered(&self, body: &Bytes, can_be_split: bool) -> bool {
         let mut pause = FIRST_RETRY_PAUSE;
         loop {
-            let problem = match self.post(body) {
+            let mut answer = self.post(body);
+            let is_forbidden = |it: &anyhow::Result<_>| matches!(it, Ok(StatusCode::FORBIDDEN));
+            // It is sent once more, since the secret may have been mended just before the other request.
+            if is_forbidden(&answer) && !can_be_split && self.takes_other_requests() {
+                answer = self.post(body);
+                if is_forbidden(&answer) {
+                    tracing::warn!("the webhook forbids one event and takes others; it is dropped");
+                    return false;
+                }
+            }
+            let problem = match answer {
                 Ok(status) if status.is_success() => return true,
                 Ok(
                     StatusCode::BAD_REQUEST
                     | StatusCode::PAYLOAD_TOO_LARGE
                     | StatusCode::UNPROCESSABLE_ENTITY,
                 ) => return false,
-                // Some firewalls answer so for a long body. For one event it may mean a wrong secret, which will be mended.
+                // Some firewalls answer so for a long body.
                 Ok(StatusCode::FORBIDDEN) if can_be_split => return false,
                 Ok(status) => status.to_string(),
                 Err(error) => format!("{error:#}"),
@@ -109,10 +128,17 @@ impl Webhook {
         }
     }
 
+    /// It repeats an event, which every receiver must bear.
+    fn takes_other_requests(&self) -> bool {
+        (self.post(&self.last_taken.borrow())).is_ok_and(|it| it.is_success())
+    }
+
     fn post(&self, body: &Bytes) -> anyhow::Result<StatusCode> {
         let mut request = self
             .client
             .post(&self.url)
+            // The library leaves it out for an empty body, and many servers insist on it.
+            .header(CONTENT_LENGTH, body.len())
             .header(CONTENT_TYPE, "application/x-ndjson");
         if let Some(key) = &self.key {
             let signature = format!("sha256={}", hex::encode(hmac::sign(key, body)));

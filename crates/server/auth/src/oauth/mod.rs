@@ -24,7 +24,17 @@ use keys::{Key, Source};
 /// By so much may our clock and the issuer's differ.
 const CLOCK_LEEWAY_SECONDS: u64 = 5;
 /// What says whether `email` is verified: in OpenID Connect, and in Microsoft's Entra ID.
-const VERIFICATION_CLAIMS: [&str; 2] = ["email_verified", "xms_edov"];
+const VERIFICATION_CLAIMS: [&str; 2] = ["email_verified", ENTRA_VERIFICATION_CLAIM];
+const ENTRA_VERIFICATION_CLAIM: &str = "xms_edov";
+/// Entra ID's issuers are in these, in Microsoft's public and national clouds.
+const ENTRA_DOMAINS: [&str; 6] = [
+    "microsoftonline.com",
+    "microsoftonline.us",
+    "microsoftonline.cn",
+    "sts.windows.net",
+    "chinacloudapi.cn",
+    "ciamlogin.com",
+];
 /// Web firewalls refuse a request that has none.
 const USER_AGENT: &str = concat!("candor/", env!("CARGO_PKG_VERSION"));
 
@@ -87,6 +97,26 @@ impl Settings {
         Err(BadSetting(problem.into()))
     }
 
+    fn is_of_entra(&self) -> bool {
+        let issuer = reqwest::Url::parse(&self.issuer).ok();
+        let host = issuer.as_ref().and_then(|it| it.host_str());
+        let host = format!(".{}", host.unwrap_or_default());
+        (ENTRA_DOMAINS.iter()).any(|it| host.ends_with(&format!(".{it}")))
+    }
+
+    /// Where users may type any address into their profile, these claims are all that tells.
+    fn check_email(&self, claims: &Value) -> Result<(), Rejection> {
+        if claims[ENTRA_VERIFICATION_CLAIM].is_null() && self.is_of_entra() {
+            return Err(Rejection::Invalid(
+                "Entra ID does not verify its email; set address_claim to upn, or add the claim xms_edov",
+            ));
+        }
+        match (VERIFICATION_CLAIMS.iter()).all(|it| is_true_or_absent(&claims[it])) {
+            true => Ok(()),
+            false => Err(Rejection::Invalid("its address is not verified")),
+        }
+    }
+
     /// `None` if none of the `keys` has signed it.
     fn judge(
         &self,
@@ -131,12 +161,8 @@ impl Settings {
         if !self.scope.as_deref().is_none_or(is_granted) {
             return Err(Rejection::Invalid("it lacks the scope"));
         }
-        // Where users may type any address into their profile, this is all that tells.
-        let is_verified = VERIFICATION_CLAIMS
-            .iter()
-            .all(|it| is_true_or_absent(&claims[it]));
-        if self.address_claim == "email" && !is_verified {
-            return Err(Rejection::Invalid("its address is not verified"));
+        if self.address_claim == "email" {
+            self.check_email(claims)?;
         }
         let address = claims[&self.address_claim].as_str().map(String::from);
         Ok(Bearer {

@@ -52,6 +52,27 @@ fn every_claim_must_fit() {
 }
 
 #[test]
+fn only_entras_issuers_must_say_that_the_email_is_verified() {
+    for (issuer, is_of_entra) in [
+        ("https://login.microsoftonline.com/tenant/v2.0", true),
+        ("https://STS.windows.net/tenant/", true),
+        ("https://login.partner.microsoftonline.cn/tenant/v2.0", true),
+        ("https://tenant.ciamlogin.com/tenant/v2.0", true),
+        ("https://notciamlogin.com", false),
+        ("https://login.example.org/sts.windows.net", false),
+        ("us", false),
+    ] {
+        let settings = Settings {
+            issuer: issuer.into(),
+            ..settings()
+        };
+        let is_taken = |claims| settings.check_email(&claims).is_ok();
+        assert_eq!(is_taken(json!({"email_verified": true})), !is_of_entra);
+        assert!(is_taken(json!({"xms_edov": true})), "{issuer}");
+    }
+}
+
+#[test]
 fn a_token_needs_the_signature_of_a_public_key_in_the_set() {
     let claims = claims("sub", json!("a"));
     let message = |header: &str| format!("{}.{}", BASE64.encode(header), BASE64.encode(&claims));

@@ -28,9 +28,10 @@ pub(super) fn encode(lines: &[u8]) -> Vec<u8> {
     out
 }
 
-/// `None` stands for a line that the disk has spoilt.
+/// `None` stands for a line that the disk has spoilt. That includes a last one whose line end is spoilt.
 pub(super) fn decode(stored: &[u8]) -> impl Iterator<Item = Option<Line<'_>>> {
-    let lines = line::split(stored).filter(|it| !it.trim_ascii_start().is_empty());
+    let rest = &stored[memchr::memrchr(b'\n', stored).map_or(0, |end| end + 1)..];
+    let lines = (line::split(stored).chain([rest])).filter(|it| !it.trim_ascii_start().is_empty());
     lines.map(|stored| {
         let (sum, text) = stored.split_at_checked(CHECKSUM_BYTES)?;
         Line::parse(text).filter(|_| sum == checksum(text))

@@ -198,6 +198,17 @@ fn a_crash_while_sealing_doubles_and_loses_nothing() {
     assert_eq!(rig.all(1), expected(1, 200));
 }
 
+#[test]
+fn damage_at_the_very_end_of_the_open_file_is_counted() {
+    let rig = Rig::with(200, 1 << 20);
+    let path = &rig.files()[0];
+    let mut stored = fs::read(path).unwrap();
+    assert_eq!(rig.find(1, up_to(99)).1.garbled, 0);
+    *stored.last_mut().unwrap() ^= 1;
+    fs::write(path, stored).unwrap();
+    assert_eq!(rig.find(1, up_to(99)).1.garbled, 1);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
