@@ -32,6 +32,7 @@ impl Admin {
     }
 
     /// The accounts that lack a name which they were given, with that name. The oldest rename comes first.
+    /// One whose deletion was undone too is left out: the rename may have been for a later holder of its address.
     pub(crate) async fn undone_renames(
         &self,
         database: DatabaseId,
@@ -45,7 +46,7 @@ impl Admin {
             if let Meaning::FirstAddress(account) = self.meaning(&note.account.parse()?).await?
                 && self.host().database_of(&account.first_address) == database
                 && account.name().as_str() != name
-                && !undone.has_later_deletion(note)
+                && !undone.has_deletion_of(&note.account)
             {
                 renames.push((account, name.parse()?));
             }

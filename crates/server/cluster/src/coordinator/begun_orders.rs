@@ -3,7 +3,7 @@
 use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{SafeguardNote, Safeguards};
+use super::{Safeguard, SafeguardNote, Safeguards};
 
 const MAX_OPEN: usize = 256;
 /// Each must reach the coordinator, or its order stays open there.
@@ -36,9 +36,13 @@ impl BegunOrder {
         self.outcome == OrderOutcome::Open
     }
 
-    fn repeats(&self, earlier: &Self) -> bool {
+    /// A deletion ends a rename too, or a forcing would repeat that for the address's next holder.
+    fn supersedes(&self, earlier: &Self) -> bool {
+        let ends_rename = self.note.safeguard == Safeguard::Deletion
+            && self.note.account == earlier.note.account
+            && matches!(earlier.note.safeguard, Safeguard::NewName(_));
         self.outcome == OrderOutcome::Noted
-            && self.note.replaces(&earlier.note)
+            && (self.note.replaces(&earlier.note) || ends_rename)
             && self.note.commit > earlier.note.commit
     }
 }
@@ -55,7 +59,7 @@ impl Safeguards {
         self.begun.sort_by_key(|it| (it.note.commit, it.id));
         let (mut open, mut ended): (Vec<_>, _) =
             self.begun.drain(..).partition(BegunOrder::is_open);
-        open.retain(|old| !ended.iter().any(|it| it.repeats(old)));
+        open.retain(|old| !ended.iter().any(|it| it.supersedes(old)));
         let has_all = open.len() <= MAX_OPEN;
         for (orders, limit) in [(&mut open, MAX_OPEN), (&mut ended, MAX_ENDED)] {
             orders.drain(..orders.len().saturating_sub(limit));
@@ -89,7 +93,6 @@ impl Safeguards {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Safeguard;
 
     fn begun(id: u64, position: u64, outcome: OrderOutcome) -> Safeguards {
         let note = SafeguardNote {
@@ -123,6 +126,16 @@ mod tests {
         ] {
             assert_eq!(undone_after(&[open.clone(), other.clone()]), undone);
             assert_eq!(undone_after(&[other, open.clone()]), undone);
+        }
+    }
+
+    #[test]
+    fn a_rename_that_never_ended_does_not_outlast_its_account() {
+        for (outcome, undone) in [(OrderOutcome::Noted, 0), (OrderOutcome::Refused, 1)] {
+            let mut entries = [begun(1, 100, OrderOutcome::Open), begun(2, 200, outcome)];
+            entries[0].begun[0].note.safeguard = Safeguard::NewName("anna@example.org".into());
+            entries[1].begun[0].note.safeguard = Safeguard::Deletion;
+            assert_eq!(undone_after(&entries), undone);
         }
     }
 

@@ -207,13 +207,18 @@ impl Safeguards {
         self.notes.iter().chain(&self.inherited)
     }
 
+    fn deletions_of<'a>(&'a self, account: &'a str) -> impl Iterator<Item = &'a SafeguardNote> {
+        (self.all_notes())
+            .filter(move |it| it.account == account && it.safeguard == Safeguard::Deletion)
+    }
+
+    pub fn has_deletion_of(&self, account: &str) -> bool {
+        self.deletions_of(account).next().is_some()
+    }
+
     /// Whether the note's account was deleted with that order or after it.
     pub fn has_later_deletion(&self, note: &SafeguardNote) -> bool {
-        self.all_notes().any(|it| {
-            it.account == note.account
-                && it.safeguard == Safeguard::Deletion
-                && it.commit >= note.commit
-        })
+        (self.deletions_of(&note.account)).any(|it| it.commit >= note.commit)
     }
 
     pub fn remove(&mut self, other: &Self) {

@@ -1,0 +1,130 @@
+"""Forcings and restores, crossed with an upgrade, and with an address that changes hands."""
+
+import contextlib
+import unittest
+
+from harness import mail
+from harness.accounts import AccountSteps, maildir
+from harness.archive import ArchiveCase, moment
+from harness.cluster import CANDOR, address
+from harness.system import wait_until
+from test_put_back import SetAsideCase
+from test_upgrades import OLDER, Steps
+
+ANN, BOB, NAME = address(0), address(1), "newcomer@example.test"
+HIGH = 3_000_000_000
+
+
+class ChangingHands(AccountSteps, SetAsideCase):
+    uses_etcd = True
+
+    def test_a_deleted_account_that_comes_back_does_not_get_its_successors_name(self) -> None:
+        self.start(databases=1, users=2)
+
+        def pass_the_address_on() -> None:
+            self.order("user delete", ANN)
+            self.add_account(ANN)
+            self.order("user rename", ANN, NAME)
+
+        self.lose_and_force(pass_the_address_on)
+        self.order("database confirm-accounts", 0)
+        self.assertCountEqual(self.order("user list").split(), [ANN, BOB])
+        with contextlib.closing(self.cluster.living().lmtp()) as lmtp, self.assertRaisesRegex(Exception, "550"):
+            lmtp.deliver(NAME, mail.message("for the newcomer"))
+
+    def test_but_one_that_was_only_renamed_gets_its_name_again(self) -> None:
+        self.start(databases=1, users=2)
+        self.lose_and_force(lambda: self.order("user rename", ANN, NAME))
+        self.order("database confirm-accounts", 0)
+        self.assertCountEqual(self.order("user list").split(), [NAME, BOB])
+
+
+class EtcdDown(AccountSteps, SetAsideCase):
+    uses_etcd = True
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.start(databases=1, users=2)
+        self.order("user rename", ANN, NAME)
+        self.lose_and_force(lambda: self.send(BOB, "given up"))
+        self.etcd.kill()
+
+    @unittest.expectedFailure
+    def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
+        self.send(BOB, "later")
+
+
+class Migrated(AccountSteps, Steps):
+    def migrate(self) -> None:
+        source = maildir(self.folder / "source", HIGH, "migrated")
+        for name in (ANN, BOB):
+            self.order("migrate", name, "--from", source)
+
+    def first_validity(self, name: str) -> int:
+        wait_until(lambda: self.login_result(name) == "OK", "a login")
+        return self.validity(name)
+
+
+class ForcedAmidAnUpgrade(Migrated, SetAsideCase):
+    uses_etcd = True
+
+    def test_a_forcing_that_undoes_the_finish(self) -> None:
+        self.start_older(databases=1, users=2)
+        self.replace(self.cluster.nodes, CANDOR)
+        self.lose_and_force(lambda: (self.finish(), self.migrate()))
+        self.order("database confirm-accounts", 0)
+        self.assertGreater(self.first_validity(ANN), HIGH)
+
+    def test_a_step_back_and_the_finish_between_a_forcing_and_its_confirmation(self) -> None:
+        self.start_older(databases=1, users=3)
+        self.replace(self.cluster.nodes, CANDOR)
+        self.lose_and_force(lambda: (self.migrate(), self.order("user suspend", address(2))))
+        raised = self.first_validity(ANN)
+        self.assertGreater(raised, HIGH)
+        for build in (OLDER, CANDOR):
+            self.replace(self.cluster.nodes, build)
+            self.assertEqual(self.first_validity(ANN), raised)
+            self.assertEqual(self.login_result(address(2)), "UNAVAILABLE")
+        self.finish()
+        self.assertEqual(self.first_validity(ANN), raised)
+        self.assertGreater(self.first_validity(BOB), HIGH)
+        self.order("database confirm-accounts", 0)
+        self.assertEqual(self.login_result(address(2)), "CONTACTADMIN")
+        self.assertIn("Put back 2 messages", self.order("database put-back", 0, "--with-deleted"))
+
+
+class RestoredAcrossAnUpgrade(Migrated, ArchiveCase):
+    def test_a_restore_to_before_the_upgrade(self) -> None:
+        self.start_older(databases=1, users=2)
+        self.send(BOB, "kept")
+        self.flush()
+        before, kept = moment(), self.mailbox(BOB)
+        self.replace(self.cluster.nodes, CANDOR)
+        self.finish()
+        source = maildir(self.folder / "source", HIGH, "migrated")
+        self.order("migrate", ANN, "--from", source)
+        self.flush()
+        self.cluster = self.restore("earlier", "--at", before)
+        self.assertGreater(self.first_validity(ANN), HIGH)
+        self.assertEqual(self.mailbox(BOB), kept)
+
+
+class OpenSession(Migrated, SetAsideCase):
+    def test_a_session_from_before_a_forcing_ends_rather_than_show_a_lower_value(self) -> None:
+        cluster = self.start(nodes=4, databases=1, users=2)
+        cluster.wait_healthy()
+        (front,), copies = self.strangers(), [self.active(), *self.passives()]
+        cluster.checkpoint()
+        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in copies[1:]}
+        self.migrate()
+        session = front.imap(ANN)
+        self.assertEqual(session.status("INBOX")["UIDVALIDITY"], HIGH)
+        for node in copies:
+            node.kill()
+        for node, disk in before.items():
+            node.replace_disk(disk)
+            node.start()
+        wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
+        self.order("database force-activate", 0, "--accept-data-loss")
+        wait_until(lambda: cluster.command("user show", BOB).returncode == 0, "the database")
+        self.assertRaises(ConnectionError, session.status, "INBOX")
