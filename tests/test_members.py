@@ -315,12 +315,19 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         wait_until(lambda: self.away.id not in linked(self.removed), "the link to end")
 
 
+def await_added(cluster, added):
+    """A drain is refused while the node that takes it does not see enough others."""
+    for node in cluster.nodes:
+        wait_until(lambda node=node: any(it["id"] == added.id and it["up"] for it in node.status()["nodes"]), "it")
+
+
 class ForgottenRemoval(Fleet, ClusterCase):
     uses_etcd, add = True, Replacement.add
 
     def test_an_emptied_node_that_knows_only_the_first_three_takes_no_removed_nodes_token(self):
         emptied, informed, removed = self.start(databases=1, users=1).nodes
         added = self.add("rack4")
+        await_added(self.cluster, added)
         self.succeed("node drain", removed.id, "--wait")
         self.succeed("node remove", removed.id)
         for it in (emptied, informed, added, self.etcd):

@@ -75,7 +75,9 @@ async fn hear_from_peers(host: Host) {
         sleep(ASK_A_PEER_EVERY).await;
         let mut peers = host.nodes().to_vec();
         peers.retain(|&it| it != host.me() && host.is_up(it));
-        if let Some(place) = turn.checked_rem(peers.len())
+        // A folder with a level no longer counts as new, so no removed node alone may give it one.
+        if host.knows_members()
+            && let Some(place) = turn.checked_rem(peers.len())
             && let Some(report) = host.report(peers[place]).await
             && report.level <= build
         {

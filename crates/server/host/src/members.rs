@@ -40,8 +40,10 @@ pub(crate) async fn ask_about_removals(host: Host) {
 }
 
 /// A node that starts may have missed a removal. This ends once the coordinator has admitted it, or
-/// a majority has told it of theirs.
+/// a majority has told it of theirs. A node with a new data folder has forgotten every removal, so it
+/// needs a majority of the others.
 async fn confirm_members(host: &Host) {
+    let is_folder_new = host.level() == 0;
     let mut answered = BTreeSet::from([host.me()]);
     while !host.knows_members() {
         sleep(CONFIRM_EVERY).await;
@@ -52,7 +54,8 @@ async fn confirm_members(host: &Host) {
                 answered.insert(node);
             }
         }
-        let nodes = host.nodes();
+        let mut nodes = host.nodes().to_vec();
+        nodes.retain(|&it| !(is_folder_new && it == host.me()));
         let has_majority =
             2 * nodes.iter().filter(|it| answered.contains(it)).count() > nodes.len();
         host.0
