@@ -21,5 +21,6 @@
 **Cost.** Replacing a dead server takes one more option. So does removing a node that has ever had its data folder replaced, or was moved.
 
 **What remains.** A node whose earlier folder is not mounted, and that has held copies in the new one, passes if etcd has also been wiped since, or if release 0.4.0 made that change of folder. By then the new folder is its disk in every respect.
+That was [closed later](limits-and-operators-checked.md#what-was-found) for clusters that have been forced or restored.
 
 **Tests.** `test_unmounted_removal`.

@@ -1,18 +1,21 @@
 """A drained node runs on a bare mount point, and its disk has the last good image of a page."""
 
+from harness.case import ClusterCase
+from harness.cluster import CANDOR, Node
 from harness.disk import PAGE_BYTES, Pages, holding
 from harness.node_disks import NodeDisksCase, point
 from harness.system import wait_until
 from test_put_back import ANN, SetAsideCase
+from test_upgrades import Steps
 
 
-def assert_is_refused_for_another_folder(case: NodeDisksCase) -> None:
+def assert_is_refused_for_another_folder(case: ClusterCase, node: int = 1) -> None:
     def is_refused_for_that() -> bool:
-        removal = case.cluster.command("node remove", 1, seconds=120)
+        removal = case.cluster.command("node remove", node, seconds=120)
         case.assertEqual(removal.returncode, 1, removal.stdout)
         return "may have had another data folder" in removal.stderr
 
-    wait_until(is_refused_for_that, case.describe, pause=0.2)
+    wait_until(is_refused_for_that, case.cluster.summary, pause=0.2)
 
 
 class Removal(NodeDisksCase):
@@ -144,3 +147,41 @@ class UnnotedEntry(NodeDisksCase):
         self.etcd.wipe()
         self.node.start()
         assert_is_refused_for_another_folder(self)
+
+
+class UnwatchedChange(Steps, SetAsideCase):
+    """A node's earlier folder has mail in set-aside, and the coordinator cannot tell that it had one."""
+
+    uses_etcd = True
+
+    def set_aside_and_change_folder(self) -> Node:
+        node = self.lose_and_force(lambda: self.deliver(ANN, "given up"))
+        node.kill()
+        node.data.rename(self.folder / "old-disk")
+        node.start()
+        self.cluster.wait_healthy()
+        self.succeed("node drain", node.id, "--wait")
+        return node
+
+    def assert_needs_consent(self, node: Node) -> None:
+        assert_is_refused_for_another_folder(self, node.id)
+        self.succeed("node remove", node.id, "--abandon-unsearched-disks")
+
+    def test_the_removal_is_refused_after_a_wipe_of_etcd(self) -> None:
+        self.start(nodes=4, databases=1, users=1)
+        node = self.set_aside_and_change_folder()
+        self.etcd.wipe()
+        self.assert_needs_consent(node)
+
+    def test_the_removal_is_refused_if_the_earlier_release_saw_the_change(self) -> None:
+        self.start_older(nodes=4, databases=1, users=1)
+        node = self.set_aside_and_change_folder()
+        self.replace(self.cluster.nodes, CANDOR)
+        self.assert_needs_consent(node)
+
+    def test_a_forcing_alone_is_no_reason_to_refuse(self) -> None:
+        self.start(nodes=4, databases=1, users=1)
+        node = self.lose_and_force(lambda: self.deliver(ANN, "given up"))
+        self.succeed("node drain", node.id, "--wait")
+        (node.data / "set-aside").rename(self.folder / "kept-elsewhere")
+        wait_until(lambda: self.cluster.command("node remove", node.id).returncode == 0, "the removal", 120, pause=0.5)

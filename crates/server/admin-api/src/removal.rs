@@ -8,7 +8,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use candor_cluster::{Membership, Orders, TokenHash};
+use candor_cluster::{FolderHistory, Membership, Orders, TokenHash};
 use candor_config::OPERATOR;
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -120,6 +120,12 @@ impl Need {
     }
 }
 
+/// Whether any database has been forced or restored, or has no record that says otherwise.
+fn may_have_given_up_mail(host: &Host) -> bool {
+    let mut records = (host.layout().database_ids()).map(|it| host.assignment(it));
+    records.any(|record| record.is_none_or(|it| it.epoch.starts_timeline(Epoch(0))))
+}
+
 /// Only the node's own search of every disk shows that it has set no mail aside.
 async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiError> {
     let Some(search) = admin.events.search_disks_of(node).await else {
@@ -141,8 +147,12 @@ async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiE
     }
     let is_bare =
         !search.has_held_mail && !databases_that_may_have_left(admin.host(), node).is_empty();
-    let has_had_another = is_bare || admin.coordinator.has_changed_folder(node).await?;
-    Ok(has_had_another.then(|| {
+    let may_have_had_another = match admin.coordinator.folder_history(node).await? {
+        FolderHistory::Changed => true,
+        FolderHistory::Unknown => is_bare || may_have_given_up_mail(admin.host()),
+        FolderHistory::Unchanged => is_bare,
+    };
+    Ok(may_have_had_another.then(|| {
         Need::Unsearched(format!(
             "node {node} may have had another data folder than the one that it has searched, with \
              mail in set-aside. Look for that folder, as on a disk that is not mounted"

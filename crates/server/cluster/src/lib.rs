@@ -15,7 +15,7 @@ mod ticks;
 mod validity_marks;
 
 pub use added_databases::{AddedDatabase, AddedDatabases};
-pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
+pub use admission::{Applicant, FolderHistory, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{ArchiveRecord, ArchivedEnd};
 pub use coordinator::{BegunOrder, OrderOutcome};
 pub use coordinator::{

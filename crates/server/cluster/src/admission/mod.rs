@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::{Build, Coordinator, CoordinatorError, Orders};
-pub use record::{NodeRecord, Process};
+pub use record::{FolderHistory, NodeRecord, Process};
 pub use roster::{Credential, Roster};
 pub use rule::Refusal;
 use rule::{State, Step};

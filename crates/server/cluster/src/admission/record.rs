@@ -16,9 +16,19 @@ pub struct NodeRecord {
     pub process: Option<Process>,
     /// Another process has the same address. The recorded one clears this to show that it is alive.
     pub challenged: bool,
-    /// An earlier process may have had another data folder, which this one cannot search.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_changed_folder: bool,
+    #[serde(default)]
+    pub folders: FolderHistory,
+}
+
+/// Whether an earlier process had another data folder, which the present one cannot search.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FolderHistory {
+    /// Release 0.4.0 has written the record, and it notes no change of folder.
+    #[default]
+    Unknown,
+    Unchanged,
+    Changed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +55,7 @@ impl NodeRecord {
                 process: None,
                 challenged: false,
                 // The id of its folder is dropped with the process.
-                has_changed_folder: last.is_some(),
+                folders: last.map_or(FolderHistory::Unchanged, |_| FolderHistory::Changed),
             },
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_replica::NodeId;
 use tokio::time::Instant;
 
-use super::{Applicant, NodeRecord};
+use super::{Applicant, FolderHistory, NodeRecord};
 
 /// How long the recorded process has to show that it is alive. Only a start after a reboot waits.
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,16 +68,16 @@ pub fn decide(
     record: Option<&NodeRecord>,
     now: Instant,
 ) -> Step {
-    let has_changed_folder = record.is_some_and(|record| {
-        let last = record.process.as_ref();
-        record.has_changed_folder || last.is_some_and(|it| it.folder != me.process.folder)
+    let folders = record.map_or(FolderHistory::Unchanged, |record| match &record.process {
+        Some(last) if last.folder != me.process.folder => FolderHistory::Changed,
+        _ => record.folders,
     });
     let own = |generation, address| NodeRecord {
         address,
         generation,
         process: Some(me.process.clone()),
         challenged: false,
-        has_changed_folder,
+        folders,
     };
     let recorded = record.map_or(0, |record| record.generation);
     let next = recorded.saturating_add(1);

@@ -12,7 +12,7 @@ use super::client::CALL_TIMEOUT;
 use super::records::Record;
 use super::watching::WATCH_AGAIN_AFTER;
 use super::{Coordinator, CoordinatorError, Orders};
-use crate::NodeRecord;
+use crate::{FolderHistory, NodeRecord};
 
 /// A record with the bytes that a swap must expect.
 pub(crate) struct StoredNode {
@@ -47,10 +47,14 @@ impl Coordinator {
         Ok(moved.map(|it| it.address))
     }
 
-    /// Whether the node is known to have run with another data folder than its last one.
-    pub async fn has_changed_folder(&self, node: NodeId) -> Result<bool, CoordinatorError> {
+    /// A coordinator that was wiped or restored may have forgotten a change of folder.
+    pub async fn folder_history(&self, node: NodeId) -> Result<FolderHistory, CoordinatorError> {
         let record = self.read_node(node).await?.record;
-        Ok(record.is_some_and(|it| it.has_changed_folder))
+        let may_have_forgotten = self.generation().await? != 0 || self.has_forgotten();
+        Ok(match record.map(|it| it.folders).unwrap_or_default() {
+            FolderHistory::Unchanged if may_have_forgotten => FolderHistory::Unknown,
+            recorded => recorded,
+        })
     }
 
     pub(crate) async fn read_node(&self, node: NodeId) -> Result<StoredNode, CoordinatorError> {

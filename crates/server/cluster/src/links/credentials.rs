@@ -141,7 +141,7 @@ mod tests {
             generation,
             process: Some(process),
             challenged: false,
-            has_changed_folder: false,
+            folders: Default::default(),
         };
         peer.roster.note(NODE, &record);
     }
