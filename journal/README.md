@@ -175,6 +175,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Waits that must stay](waits-that-must-stay.md) | Each could be ended only by a guess |
 | [A second reading of the limits](second-reading-of-the-limits.md) | Some are open bugs, and not impossible |
 | [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, but one hid a bug |
+| [New limits and operators' commands, checked](limits-and-operators-checked.md) | Four limits were only costly, and five bugs were found |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [A faster, steadier suite](test-disks-in-memory.md) | Each test has ext4 in memory, and each disk fault must prove that it struck |

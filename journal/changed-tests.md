@@ -484,7 +484,8 @@ Nobody else has checked these.
 
 ## Timeline records, and orders that are saved first
 
-Not yet checked by someone else.
+Someone else has compared the old and new tests, but for the last two rows. The first row hides a wrong answer that release 0.4.0 did not give, so that is [a known issue now](limits-and-operators-checked.md#the-rows-of-the-fault-model).
+The second is narrower, as it says: no test lets a lost page return after the confirmation. The third and fourth are as strict, for the new behaviour.
 
 | change | why |
 |---|---|
@@ -494,3 +495,9 @@ Not yet checked by someone else.
 | `test_an_account_waits_if_it_gets_a_name_back_that_was_freed`, and `test_an_account_that_is_left_without_a_name_holds_up_the_confirmation` under a new name, expect the rename to be repeated | They expected a suspension and a refusal. The freed name still lets nobody in |
 | The simulator's `copies_on_a_forgotten_timeline_yield_to_them` expects a wait, forces, and then expects the same timeline | To the copies, that run equals one in which going on hides the latest mail: [why](bugs/earlier-forcing-outranked-a-later-one.md#a-record-without-a-list) |
 | `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later` gives its record a list of earlier timelines | A record without one now waits |
+
+## A drain just after `node add`
+
+Not yet checked by someone else.
+
+`test_members.ForgottenRemoval` now waits until the added node is up before it drains another. On a busy machine the drain was rightly refused. Its assertions are unchanged.

@@ -69,4 +69,4 @@ The lockout still gets 503 while etcd is away. A majority can lose its files uns
 
 A restore for `candor dev` can undo an order that got 503 because the archive was away. The archive is then the same as that of a cluster which was lost a moment before the order.
 So either each such restore makes all logins wait, or no lockout works while the archive is away. The first is what real hosts get. `candor dev` is documented to serve a restored folder at once, and the second would let an outage of the archive keep an intruder in.
-Nobody else has checked this argument yet.
+A later check found that this argument [does not hold](limits-and-operators-checked.md#the-rows-of-the-fault-model).

@@ -1,5 +1,7 @@
 """An order is applied only once etcd or a majority of the nodes has saved it, and a forcing reads both."""
 
+import unittest
+
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import Node, address
@@ -8,7 +10,7 @@ from harness.system import in_parallel, wait_until
 LOCKED_OUT, BYSTANDER = address(0), address(1)
 
 
-class WhileEtcdHangs(AccountSteps, ClusterCase):
+class HangingEtcd(AccountSteps, ClusterCase):
     """A hang leaves no trace in etcd, so its notes pass for complete afterwards."""
 
     uses_etcd = True
@@ -39,6 +41,8 @@ class WhileEtcdHangs(AccountSteps, ClusterCase):
         wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
         self.order(*force, "--accept-data-loss")
 
+
+class WhileEtcdHangs(HangingEtcd):
     def test_logins_wait_if_the_nodes_that_have_saved_an_order_are_lost(self) -> None:
         self.start(databases=1, users=2).wait_healthy()
         lost, emptied, absent = self.copies()
@@ -63,3 +67,22 @@ class WhileEtcdHangs(AccountSteps, ClusterCase):
         self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "OK")
         wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "the order")
         self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "CONTACTADMIN")
+
+
+class OldDisk(HangingEtcd):
+    """Of the two nodes that have saved an order, one is lost, and the other returns with an old disk."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.start(databases=1, users=2).wait_healthy()
+        lost, outdated, absent = self.copies()
+        old_disk = outdated.copy_disk(self.folder / "old-disk")
+        self.suspend_without(absent)
+        in_parallel(lambda node: node.kill(), [lost, outdated])
+        outdated.replace_disk(old_disk)
+        self.force_on([outdated, absent])
+        self.result = self.login_result(LOCKED_OUT, node=absent)
+
+    @unittest.expectedFailure
+    def test_a_lockout_that_only_an_old_disk_has_forgotten_lets_nobody_in(self) -> None:
+        self.assertNotEqual(self.result, "OK")

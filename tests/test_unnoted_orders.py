@@ -211,7 +211,7 @@ class Restored(AccountSteps, ArchiveCase):
         self.cluster = self.restore("new")
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 
-    # No design avoids this: the archive is the same as if the order had never been given.
+    # A known issue: only a restore for real hosts makes all logins wait.
     @unittest.expectedFailure
     def test_an_order_that_got_503_and_was_not_repeated_outlasts_a_restore(self) -> None:
         self.lose_the_cluster_after_an_order_in_an_outage()

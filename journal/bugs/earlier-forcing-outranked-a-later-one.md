@@ -57,4 +57,4 @@ The price is the one that we had refused: a database that was forced twice in th
 Writing the list into the log would spare that stop after a wipe of etcd. It would not help with the forcings of earlier releases, and would lose no less mail, so it was not built.
 
 **What no design can order.** Two forcings share no node, no archive answers, and etcd goes back unseen between them. Then neither had any input from the other. Swap the order in which they ran, and set the clocks so that each reads what it read before:
-all bytes are the same. So nothing can tell which is the later. Their copies meet only once one side holds the record, and the other side's are set aside with an alarm, never deleted. Nobody else has checked this yet.
+all bytes are the same. So nothing can tell which is the later. Their copies meet only once one side holds the record, and the other side's are set aside with an alarm, never deleted. A later check found that this argument [holds](../limits-and-operators-checked.md#the-rows-of-the-fault-model).

@@ -30,6 +30,6 @@ The floor after a skip was a mistake. Every restart of all nodes skips, so from 
 
 The case that it covered needs an account whose creation is confirmed, whose mail an app sees, and of which then no disk, node or etcd has a trace. With any trace the database waits, and the forcing gives every name a floor.
 Take that run, and one in which the account was never made. Both leave the same bytes everywhere. In the second a rename must keep its values, so it keeps them in the first.
-Saving each creation in further places only moves the argument to those places. Nobody else has checked this yet.
+Saving each creation in further places only moves the argument to those places. A later check found that this argument [does not hold](../limits-and-operators-checked.md#the-rows-of-the-fault-model).
 
 `a_name_whose_account_every_disk_forgot_has_a_floor` is now expected to fail, beside `a_skip_gives_no_floor_to_a_name_that_nobody_has_had`.

@@ -284,7 +284,7 @@ fn a_skip_gives_no_floor_to_a_name_that_nobody_has_had() {
     assert_eq!(lone.floor_of(ANN), None);
 }
 
-// No design avoids this, expected to fail: `kept` has the very bytes of the database in the test above.
+// A known issue, expected to fail: `kept` has the very bytes of the database in the test above.
 #[test]
 #[should_panic(expected = "the name has no floor")]
 fn a_name_whose_account_every_disk_forgot_has_a_floor() {
