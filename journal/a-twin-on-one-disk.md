@@ -53,6 +53,22 @@ Nearly all the other syncs, 3.1 to 3.7, are the third party's.
   before `upgrade finish`, and while a copy is out.
 - **One journal for a whole disk** was not built. It saves no bytes, and [one lost write would harm many databases](log-a-copy-or-a-disk.md).
 
+## With the commit rule
+
+The same command with the mix `single`, in which each operation is one delivery. Seeds 1 to 3, on three nodes, with both releases side by side on a machine whose load was about 100.
+
+| one delivery, over all nodes | 0.4.0 | now | aim |
+|---|--:|--:|--:|
+| Syncs of log, twin and pages | 6.14; 5.97; 6.11 | 3.15; 3.15; 3.18 | |
+| Other syncs | 2.90; 2.94; 2.66 | 1.05; 1.39; 1.00 | |
+| All syncs | 9.04; 8.91; 8.77 | 4.20; 4.54; 4.18 | 3.5 |
+| kB delivered | 82; 82; 72 | 70; 82; 70 | |
+| kB written | 584; 585; 515 | 393; 457; 395 | 490 |
+
+The bytes meet their aim. The syncs missed it in these runs, though the copies' own are within it. In a separate trace, nearly all other syncs were those of the built-in coordinator,
+most likely for the position that it notes when a passive is late and there is no stand-in. `strace` and the load make passives late. We have no count from a quiet machine, or from the fleet's shape.
+The rings were in their first lap, and the index fitted in the cache.
+
 ## What it no longer protects
 
 - The log from before the checkpoint. After every log was destroyed, `verify` reports holes there until the ring comes round or is zeroed, and a page that all three disks have also lost cannot be rebuilt. A short twin was like that already.

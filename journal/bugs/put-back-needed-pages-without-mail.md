@@ -15,5 +15,6 @@ An account that was in the middle of a long change also needs the pages of free 
 Reading showed one real race. A script was stored under its old name if that had been free a moment before, and so could replace one that another run or the user had just stored.
 It is now stored under a name that follows from its text, and then renamed, which replaces nothing. No test provokes that race.
 The first form of this left the script under its spare name if the run broke off between the two steps, which `test_broken_off` found. The next run now finishes the renaming.
+One race is left, also known only from reading: mail that a legal hold keeps is put back without that fence, so two runs at once can each keep a copy of it.
 
 **Tests.** `test_put_back_damaged`.
