@@ -474,11 +474,12 @@ Nobody else has checked these.
 | change | why |
 |---|---|
 | `test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail_...`, and demands the mail instead of a wait | Stricter in what it demands. It first waits until the record names that node as a stand-in |
-| `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail`. The third disk no longer lies | That lie stood for log that the third copy had not synced yet, which can no longer be so at a reply. **Narrower:** with all three disks forgetting every file of their copies, `commits-a` survived only because it lay outside the injector. Now nothing does |
+| `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail`. The third disk no longer lies | That lie stood for log that the third copy had not synced yet, which can no longer be so at a reply. **Narrower:** with all three disks forgetting every file of their copies, `commits-a` survived only because it lay outside the injector. Now nothing does. `test_commit_rule_upgrade` has the old test at level 5, and `test_mail_is_kept_if_all_three_logs_forget_it_and_a_twin_does_not` the case in which a second file survives |
 | `StandIns` and `SmallFleet` of `test_two_liars` became `test_stand_ins` | Stricter: they demand the mail, and no operator. The old stand-ins, and the last resort, are gone from level 6 |
 | The simulator's `a_dead_node_that_alone_has_saved_the_position_is_waited_for`, an expected failure, became `among_three_nodes_one_whose_copy_is_out_stands_in_and_is_waited_for` | The same faults. It passes, and demands the mail too |
 | Four scenarios of `two_liars`, and three of `standby`, run at level 5 | They test saved positions and batches, which remain only there. `three_disks` has their counterparts, with the same limit of 22 ms |
 | `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum |
+| `test_confirmations` keeps its front node from saving log as a stand-in | With a late passive that node kept the mail, so there was no loss to notice. No assertion changed |
 | `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside |
 | `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed |
 

@@ -25,9 +25,17 @@ class FrontWithoutACopy(Moves, ClusterCase):
                 self.etcd.ask("del", key)
         in_parallel(lambda node: node.start(), copies)
 
+    def disable_stand_in(self, node):
+        """It finds its files empty, and cannot write them. Otherwise it could keep the mail for a late passive."""
+        (node.data / "stand-in").mkdir(exist_ok=True)
+        for name in ("db0-a", "db0-b"):
+            (node.data / "stand-in" / name).unlink(missing_ok=True)
+            (node.data / "stand-in" / name).symlink_to("absent/file")
+
     def test_the_database_waits_until_it_is_forced_and_then_for_that_mail_no_more(self):
         self.start(nodes=4, databases=1, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
         copies, (front,) = [self.active(), *self.passives()], self.strangers()
+        self.disable_stand_in(front)
         front.lmtp().deliver(USER, mail.message("kept"))
         self.restart_copies(copies)
         self.cluster.wait_healthy()

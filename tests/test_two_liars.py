@@ -175,6 +175,18 @@ class TwoLiars(ClusterCase):
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_keeps_the_mail()
 
+    def test_mail_is_kept_if_all_three_logs_forget_it_and_a_twin_does_not(self):
+        logs = [node.data / "db0/log" for node in self.cluster.nodes]
+        older = [log.read_bytes() for log in logs]
+        self.etcd.kill()
+        self.deliver("precious")
+        self.crash_all()
+        for log, content in zip(logs, older, strict=True):
+            log.write_bytes(content)
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_keeps_the_mail()
+
     # No design keeps it: with the third node and etcd both down, no trace of the mail is left.
     @unittest.expectedFailure
     def test_mail_that_both_disks_forget_while_no_third_party_is_up_is_kept(self):
