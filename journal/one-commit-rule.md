@@ -39,6 +39,21 @@ One detour remains: if the active's own note fails or takes 0.5 s, the acker's n
 
 **etcd's note** was a read and then a swap. The node now remembers what it last stored, and swaps against that at once.
 
+## What it gains
+
+Each was counted by making one thing so slow that nothing else mattered, on a busy machine.
+
+| one delivery, through a node without a copy | 0.4.0 | now | how |
+|---|--:|--:|---|
+| Round trips in series | 4.3 | 3.3 | `candor-bench fleet --commands --round-trip-us 40000 --actives 2 --users 100`, one run: 171 and 131 ms |
+| Syncs in series | 2 | 1 | Five nodes, with `strace` adding 200 ms to each sync of theirs and of etcd. The medians of nine were 416 and 225 ms |
+| The same, with a passive dead | 2 or more | 1 | 429 to 1,063 ms, and 217 to 239 ms |
+
+The round trip that is left over the aim of two is RCPT's. We did not measure the p99 at a server's full share, with or without a sick passive.
+In the simulator, a passive that hangs, pauses or is cut off keeps each delivery within 22 ms, as before.
+
+Our first count for 0.4.0 showed one sync. We had not slowed etcd, and the third party's slow sync had been overtaken by a note there.
+
 ## What it costs
 
 - From four nodes on, a start after a crash of the copies waits for two more nodes. With a clean stop, or an acker that kept running, it waits for none.

@@ -1,6 +1,7 @@
 """From four nodes on, a node without a copy saves the mail in place of a passive that is late or out."""
 
 import contextlib
+import json
 import shutil
 
 from harness import mail
@@ -127,6 +128,29 @@ class StandIns(Moves, ClusterCase):
         order = []
         in_parallel(lambda step: step(), [deliver, resume_once_it_waits])
         self.assertEqual(order, ["resumed", "saved"])
+
+    def test_running_databases_outlast_a_rack_and_etcd(self):
+        cluster = self.start(nodes=9, racks=3, databases=9, users=40)
+        cluster.wait_healthy()
+        racks = {it["id"]: it["rack"] for it in cluster.living().admin("GET", "/v1/fleet")["nodes"]}
+
+        def racks_of_stand_ins():
+            stored = [json.loads(it)["assignment"] for key, it in self.etcd.contents().items() if "/databases/" in key]
+            return [len({racks[id] for id in it.get("stand_ins", [])}) for it in stored if len(it["ackers"]) == 2]
+
+        wait_until(lambda: racks_of_stand_ins() == [2] * 9, racks_of_stand_ins)
+        actives = [it["active"] for it in cluster.databases().values()]
+        users = {user: actives[cluster.database_of(user)] for user in map(address, range(40))}
+        lost = racks[actives[0]]
+        self.etcd.kill()
+        for node in cluster.nodes:
+            if racks[node.id] == lost:
+                node.kill()
+        running = [(user, active) for user, active in users.items() if racks[active] != lost]
+        self.assertTrue(running)
+        for user, active in running:
+            with contextlib.closing(cluster.node(active).lmtp()) as lmtp:
+                lmtp.deliver(user, PRECIOUS)
 
     def test_a_stand_in_that_dies_or_is_drained_is_replaced(self):
         self.prepare(7)

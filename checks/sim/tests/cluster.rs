@@ -115,7 +115,10 @@ fn trusting_a_restarted_disk_is_seen_in_the_logs() {
 fn trusting_a_restarted_disk_is_seen_by_clients() {
     assert_caught(
         Sabotage::TrustRestartedDisk,
-        Cluster::judge_by_clients_alone,
+        |cluster| {
+            cluster.stay_at_level_5();
+            cluster.judge_by_clients_alone();
+        },
         "impossible",
     );
 }
@@ -191,9 +194,11 @@ fn writing_zeros_over_an_unreadable_block_loses_committed_log() {
     assert_caught(Sabotage::ZeroUnreadableBlock, prepare, "hang");
 }
 
+/// A third disk would nearly always have the record.
 #[test]
 fn ending_a_log_at_a_passing_read_error_forks_it() {
-    assert_caught(Sabotage::ReadErrorMeansGone, |_| {}, "forked log");
+    let prepare = Cluster::stay_at_level_5;
+    assert_caught(Sabotage::ReadErrorMeansGone, prepare, "forked log");
 }
 
 #[test]
@@ -241,7 +246,10 @@ fn telling_processes_by_their_node_lets_twins_fork_the_log() {
 fn taking_the_answers_of_two_new_folders_forks_the_log() {
     assert_caught(
         Sabotage::IgnoreNewFolders,
-        Cluster::favour_identity_faults,
+        |cluster| {
+            cluster.stay_at_level_5();
+            cluster.favour_identity_faults();
+        },
         "forked log",
     );
 }

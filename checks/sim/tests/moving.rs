@@ -45,6 +45,12 @@ fn assert_caught(sabotage: Sabotage, verdict: &str) {
 }
 
 #[test]
+fn confirming_mail_on_two_disks_is_seen_at_the_disks() {
+    assert_caught(Sabotage::TwoDisksWillDo, "early reply");
+    assert_caught(Sabotage::StandInSavesNothing, "early reply");
+}
+
+#[test]
 fn finishing_a_move_before_its_pages_are_verified_is_seen_at_the_disk() {
     assert_caught(Sabotage::FinishMoveUnverified, "unverified copy");
 }

@@ -8,13 +8,14 @@ use candor_replica::{NodeId, Replica};
 use candor_store::{Epoch, LogPoint, Lsn, Position, claimed_version};
 
 use super::timelines::{Chain, Timelines};
-use super::world::{Cluster, PerNode};
+use super::world::{Cluster, MACHINES, PerNode};
 
 /// A record that some copy has logged. It is known by the point at its end, which has its hash.
 struct Logged {
     end: LogPoint,
     parent: LogPoint,
     synced_on: PerNode<bool>,
+    on_stand_in: PerNode<bool>,
     written: Duration,
 }
 
@@ -57,9 +58,26 @@ impl Logs {
             end,
             parent,
             synced_on,
+            on_stand_in: PerNode::default(),
             written,
         };
         self.logged.entry(end.position).or_default().push(logged);
+    }
+
+    pub fn note_on_stand_in(&mut self, node: NodeId, end: LogPoint) {
+        if let Some(logged) = self.find(end) {
+            logged.on_stand_in[node] = true;
+        }
+    }
+
+    /// How many nodes have ever synced the committed record that ends there, in a copy or as a stand-in.
+    /// `None` if this judge cannot tell.
+    pub fn disks_with(&mut self, timeline: Epoch, end: Position) -> Option<usize> {
+        let is_known = !self.is_blind && timeline == self.timelines.current;
+        let end = *self.history.get(&end).filter(|_| is_known)?;
+        let logged = self.find(end)?;
+        let has_it = |&node: &NodeId| logged.synced_on[node] || logged.on_stand_in[node];
+        Some(MACHINES.into_iter().filter(has_it).count())
     }
 
     pub fn committed(&self) -> Position {
@@ -111,6 +129,7 @@ impl Logs {
                     end,
                     parent,
                     synced_on: PerNode::default(),
+                    on_stand_in: PerNode::default(),
                     written: now,
                 };
                 self.logged.entry(end.position).or_default().push(logged);

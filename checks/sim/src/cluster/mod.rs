@@ -38,6 +38,7 @@ mod mailbox;
 mod moves;
 mod network;
 mod node;
+mod notices;
 mod operator;
 mod other_disk;
 mod paths;

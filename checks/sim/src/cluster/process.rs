@@ -8,9 +8,7 @@ use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Assignment, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Enrolment, Poll};
-use candor_replica::{
-    HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK,
-};
+use candor_replica::{HealthMessage, Message, NodeId, PATROL, Pacer, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
     IoId, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
@@ -67,6 +65,8 @@ pub(super) struct Process {
     pub run: Run,
     pub router: Router,
     pub desk: Desk,
+    /// The position that its copy took to be secured at a reply, until that has been checked.
+    pub confirmed: Option<candor_store::Position>,
     /// While it is stopped, what has arrived meanwhile.
     pub paused: Option<Vec<Local>>,
     pub verification: Verification,
@@ -101,6 +101,7 @@ impl Process {
             run,
             pacer,
             desk,
+            confirmed: None,
             other_disk: Default::default(),
             router: Router::new(run),
             paused: None,
@@ -346,6 +347,7 @@ impl Cluster {
             }
         }
         self.announce_role(node);
+        self.check_replies(node);
         let (copies, is_out_of_room) = (self.copies(), self.is_out_of_room(node));
         let machine = &mut self.nodes[node];
         let process = machine.process.as_mut().expect("it is running");
@@ -420,47 +422,5 @@ impl Cluster {
             Action::Failed(error) => panic!("false alarm: node {node} stopped: {error}"),
             Action::Ready(_) => panic!("a database runs its own jobs"),
         }
-    }
-
-    fn notice(&mut self, node: NodeId, notice: &Notice) {
-        self.story(format_args!("{node}: {notice}"));
-        let path = match notice {
-            Notice::Claimed(epoch) => return self.check_claim(node, *epoch),
-            Notice::Published(_) => Path::Activation,
-            Notice::SteppedDown { .. } => Path::SteppedDown,
-            Notice::Ackers(_) => Path::AckersChanged,
-            Notice::Cut { .. } => Path::TailCut,
-            Notice::Seeding(behind) => {
-                self.liars.note_seeding(*behind);
-                Path::Seeding
-            }
-            Notice::HandingOver(_) if self.status(node).is_some_and(|it| it.disk_lies) => {
-                Path::HandedOverLyingDisk
-            }
-            Notice::HandingOver(_) => Path::HandedOverBadDisk,
-            Notice::TakingOverFromSuspect(..) => Path::TakenFromSuspect,
-            Notice::TakingBack(_) => Path::TakenBack,
-            Notice::CoordinatorWentBack { .. } => {
-                assert!(
-                    self.count(Path::CoordinatorRestored) > 0,
-                    "false alarm: {notice}"
-                );
-                Path::RestoreNoticed
-            }
-            Notice::MoveFinished(_) => Path::MoveFinished,
-            Notice::MoveCancelled(_) => Path::MoveCancelled,
-            Notice::KeepingLog => Path::LogKept,
-            Notice::KeptLog(KeptLogAlarm::OutOfRoom) => {
-                self.process(node).room.is_alarmed = true;
-                Path::KeptLogGivenUp
-            }
-            Notice::Fault(_) => Path::PageFaultFound,
-            Notice::Finding(finding) => {
-                self.note_failure_in(node, finding.file.kind);
-                Path::FileDamageFound
-            }
-            _ => return,
-        };
-        self.totals.hit(path);
     }
 }

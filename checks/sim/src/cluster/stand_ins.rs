@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use candor_replica::{FromStandIn, Input, NodeId, NodeInfo, NotedCommit, StandIn, ToStandIn};
 
+use candor_store::Record;
+use candor_store::sabotage::Sabotage;
+
 use super::Path;
 use super::process::Local;
 use super::swarm::Swarm;
@@ -25,6 +28,9 @@ pub(super) struct Desk {
     /// Requests take effect only when the disk has done the write, so a crash before that loses them.
     waiting: Vec<(NodeId, ToStandIn)>,
     is_writing: bool,
+    /// What has come of the notes that this process's copy asked for.
+    highest_note: NotedCommit,
+    has_had_failed_note: bool,
 }
 
 impl Desk {
@@ -33,6 +39,8 @@ impl Desk {
             stand_in: StandIn::new(files.clone(), swarm.config.identity, FILE_BYTES),
             waiting: Vec::new(),
             is_writing: false,
+            highest_note: NotedCommit::default(),
+            has_had_failed_note: false,
         }
     }
 }
@@ -79,12 +87,31 @@ impl Cluster {
         if self.nodes[node].device.small_write_time().is_none() {
             return self.tell(node, TRY_HUNG_DISK_EVERY, Local::StandInWrite);
         }
-        let before = self.stand_in_bytes(node);
         let desk = &mut self.process(node).desk;
-        let handled = desk.stand_in.handle(std::mem::take(&mut desk.waiting));
+        let mut requests = std::mem::take(&mut desk.waiting);
+        let sent = requests
+            .iter_mut()
+            .flat_map(|it| it.1.records_mut().to_vec());
+        let sent = Vec::from_iter(sent);
+        let handled = desk.stand_in.handle(requests);
         desk.is_writing = false;
-        let has_saved = self.stand_in_bytes(node) > before;
-        self.totals.add(Path::StandInSaved, has_saved.into());
+        let files = self.nodes[node].device.stand_in_files();
+        // Each file is searched from its end, where a new record is.
+        for mut bytes in sent {
+            let has_it = |file: &Vec<u8>| {
+                file.windows(bytes.len())
+                    .rev()
+                    .step_by(8)
+                    .any(|it| *it == bytes)
+            };
+            if files.iter().any(has_it)
+                && let Ok(record) = Record::take(&mut bytes, self.swarm.config.identity)
+            {
+                self.logs.note_on_stand_in(node, record.end());
+                self.totals.hit(Path::StandInSaved);
+            }
+        }
+        drop(files);
         for (asker, answer) in handled.answers {
             self.answer_as_stand_in(node, asker, answer);
         }
@@ -103,12 +130,39 @@ impl Cluster {
         }
     }
 
+    /// The commit rule (I6), judged by what the disks and the coordinator have really done.
+    pub(super) fn check_replies(&mut self, node: NodeId) {
+        let confirmed = self.process(node).confirmed.take();
+        let Some((position, replica)) = confirmed.zip(self.nodes[node].replica()) else {
+            return;
+        };
+        self.logs.inspect(node, replica, self.now);
+        let timeline = replica.store().committed_timeline();
+        let disks = self.logs.disks_with(timeline, position);
+        let has_three_nodes = self.machines().len() == 3;
+        let desk = &self.process(node).desk;
+        let note = (desk.highest_note.timeline, desk.highest_note.position);
+        assert!(
+            disks.is_none_or(|it| it >= 3)
+                || note >= (timeline, position)
+                || (has_three_nodes && desk.has_had_failed_note)
+                || Sabotage::NoThirdParty.is_on()
+                || Sabotage::AckBeforePassive.is_on(),
+            "early reply: node {node} confirmed the log up to {position}, on {disks:?} disks and without a note"
+        );
+    }
+
     /// The note lands first, and its answer comes later.
     pub(super) fn write_note(&mut self, run: Run, writer: NodeId, commit: NotedCommit) {
         let is_asked = writer == run.node
             || (self.ping_transit(run.node, writer).is_some() && self.nodes[writer].is_awake());
         let is_saved = is_asked && (!self.tells_third_parties() || self.try_note(writer, commit));
         self.totals.add(Path::CommitNoted, is_saved.into());
+        let process = self.process(run.node);
+        process.desk.has_had_failed_note |= !is_saved;
+        if is_saved {
+            process.desk.highest_note = process.desk.highest_note.max(commit);
+        }
         let time = if is_asked { NOTE_TIME } else { NOTE_TIMEOUT };
         let answer = Local::Input(Input::Noted(writer, commit, is_saved));
         self.after(time, Event::Local(run, answer));

@@ -47,6 +47,7 @@ pub(super) struct Swarm {
     pub moves_copies: bool,
     /// The format level at which it starts.
     pub level: u64,
+    pub upgrades: bool,
 }
 
 /// The chances that each message runs.
@@ -99,6 +100,7 @@ impl Swarm {
             has_operator: false,
             moves_copies: false,
             level: candor_mail::LEVEL,
+            upgrades: false,
         }
     }
 
@@ -163,9 +165,14 @@ impl Swarm {
             has_operator: false,
             moves_copies: false,
             level: candor_mail::LEVEL,
+            upgrades: false,
         };
         // A twin fills holes in the log, which the other runs leave to the peers.
         swarm.config.has_twin = swarm.config.identity.0[2].is_multiple_of(3);
+        if swarm.config.identity.0[12].is_multiple_of(5) {
+            swarm.level = 5;
+            swarm.upgrades = swarm.config.identity.0[13].is_multiple_of(2);
+        }
         // The identity is as random as a further draw would be.
         if swarm.config.identity.0[7].is_multiple_of(4) {
             let times = swarm.harms.len().div_ceil(12);

@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use candor_mail::LEVEL;
 use candor_replica::{Input, NodeId, Replica, Stopping};
 
 use super::swarm::Swarm;
-use super::world::Cluster;
+use super::world::{Cluster, MACHINES};
 
 const WORD_TIMEOUT: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,6 +27,25 @@ impl Cluster {
             level: 5,
             ..Swarm::calm(random)
         })
+    }
+
+    /// For a cluster that has not run yet. Its commits then rest on two disks throughout.
+    pub fn stay_at_level_5(&mut self) {
+        self.swarm.upgrades = false;
+        MACHINES.into_iter().for_each(|it| self.tell_level(it, 5));
+    }
+
+    /// In a run that upgrades, the nodes hear of the new level in turn, amid the faults.
+    pub(super) fn run_storm(&mut self) {
+        let (storm, ends) = (self.swarm.storm, self.now + self.swarm.storm);
+        if self.swarm.upgrades {
+            self.run_for(storm / 3);
+            for node in MACHINES {
+                self.tell_level(node, LEVEL);
+                self.run_for(storm / 20);
+            }
+        }
+        self.run_for(ends - self.now);
     }
 
     /// As SIGINT to all of them at once.

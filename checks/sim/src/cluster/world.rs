@@ -259,7 +259,7 @@ impl Cluster {
             self.totals.hit(Path::RunWithSeveralLiars);
         }
         self.plan_harm();
-        self.run_for(self.swarm.storm);
+        self.run_storm();
         self.finish()
     }
 

@@ -68,6 +68,10 @@ impl Cluster {
         attempt: Attempt,
         result: Result<Reply, Refusal>,
     ) {
+        if attempt.is_visible_change && result.is_ok() && self.replica(node).secures_replies() {
+            let secured = self.replica(node).secured();
+            self.process(node).confirmed = Some(secured);
+        }
         let must_tell = attempt.is_visible_change
             && !self.replica(node).secures_replies()
             && self.tells_third_parties()

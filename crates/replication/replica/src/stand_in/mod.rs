@@ -57,7 +57,10 @@ struct Stretch {
 #[derive(Clone, Default)]
 struct FileIndex {
     stretches: Vec<Stretch>,
+    /// Where its whole records end.
     bytes: u64,
+    /// It has those, or may have part of a record that a crash or an error has torn.
+    is_used: bool,
 }
 
 impl FileIndex {
@@ -141,7 +144,7 @@ impl<Files: StandInFiles> StandIn<Files> {
 
     /// If its files may hold records: what to ask the active, so that they can be dropped.
     pub fn question_for_active(&self) -> Option<FromStandIn> {
-        let is_empty = |files: &[FileIndex; 2]| files.iter().all(|it| it.bytes == 0);
+        let is_empty = |files: &[FileIndex; 2]| files.iter().all(|it| !it.is_used);
         (!self.index.as_ref().is_some_and(is_empty)).then_some(FromStandIn(Answer::StillHolds))
     }
 
@@ -170,6 +173,7 @@ impl<Files: StandInFiles> StandIn<Files> {
             let mut files = <[FileIndex; 2]>::default();
             for (number, index) in files.iter_mut().enumerate() {
                 let bytes = self.files.read(number, 0..u64::MAX)?;
+                index.is_used = !bytes.is_empty();
                 self.parse(bytes).for_each(|record| index.add(&record));
             }
             self.current = usize::from(files[1].last_commit() > files[0].last_commit());
@@ -229,6 +233,7 @@ impl<Files: StandInFiles> StandIn<Files> {
         let index = &mut files[self.current];
         if !Sabotage::StandInSavesNothing.is_on() {
             let bytes = Vec::from_iter(records.iter().map(|it| it.bytes().clone()));
+            index.is_used = true;
             self.files.write(self.current, index.bytes, &bytes)?;
             records.iter().for_each(|record| index.add(record));
         }
@@ -256,9 +261,10 @@ impl<Files: StandInFiles> StandIn<Files> {
             }
             Request::Release(point) => {
                 for (number, index) in files.iter_mut().enumerate() {
-                    if index.bytes > 0 && index.ends_by(point) {
-                        *index = FileIndex::default();
+                    if index.is_used && index.ends_by(point) {
+                        (index.stretches, index.bytes) = (Vec::new(), 0);
                         self.files.write(number, 0, &[])?;
+                        index.is_used = false;
                     }
                 }
                 Ok(None)

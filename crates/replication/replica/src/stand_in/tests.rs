@@ -132,6 +132,18 @@ fn a_file_goes_only_once_all_of_it_is_on_every_copy() {
 }
 
 #[test]
+fn a_torn_record_is_erased_too() {
+    let (files, log) = (Memory::default(), log(1, true));
+    save(&mut start(&files, u64::MAX), &log);
+    files.lock().unwrap()[0].pop();
+    let mut stand_in = start(&files, u64::MAX);
+    assert_eq!(held(&mut stand_in), []);
+    assert!(stand_in.question_for_active().is_some());
+    ask(&mut stand_in, Request::Release(log[0].lsn()));
+    assert!(files.lock().unwrap()[0].is_empty());
+}
+
+#[test]
 fn it_saves_nothing_for_an_active_that_was_fenced_or_that_sends_a_gap() {
     let (mut stand_in, log) = (start(&Memory::default(), u64::MAX), log(3, true));
     assert!(!save(&mut stand_in, &[log[0].clone(), log[2].clone()]));

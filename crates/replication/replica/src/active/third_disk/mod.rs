@@ -97,7 +97,8 @@ impl Active {
     }
 
     pub fn secured(&self, cx: &Context) -> Position {
-        match self.needs_three_disks(cx) && !Sabotage::NoThirdParty.is_on() {
+        let is_sabotaged = Sabotage::NoThirdParty.is_on() || Sabotage::AckBeforePassive.is_on();
+        match self.needs_three_disks(cx) && !is_sabotaged {
             true => self.third.secured.max(self.third.excused),
             false => cx.store.committed(),
         }
