@@ -99,7 +99,15 @@ class Upgrade(WithPostfix, Steps, ClusterCase):
         self.replace(self.cluster.nodes, CANDOR)
         self.start_postfix()
         self.assertEqual(self.send(SHARP), 250)
+
+        def code_for_another_spelling():
+            with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
+                self.assertEqual(lmtp.code_for(b"MAIL FROM:<>"), 250)
+                return lmtp.code_for(b"RCPT TO:<strasse@example.test>")
+
+        self.assertEqual(code_for_another_spelling(), 550)
         self.finish()
+        self.assertEqual(code_for_another_spelling(), 250)
         self.assertEqual([self.send(it) for it in (SHARP, MIXED)], [250, 250])
         self.assertEqual([self.count(it) for it in (SHARP, MIXED)], [2, 1])
 
