@@ -506,3 +506,40 @@ After the fixes of release 0.4.0, on a release build of 6a043662. Other tests ra
 | `test_features_under_faults.Roll`, from the real 658b3b48 | It passed |
 
 An independent checker found no violation in seven runs of 658b3b48, with over 27,000 deliveries. Its records did not bear on times, partitions, etcd, forcings, the archive, Sieve or POP3.
+
+## Delivery, logins, POP3 and migration in release 0.5.0
+
+Someone who wrote none of these changes read them, and then crossed features on real nodes. The build was 72897e90, without LTO, on a busy machine.
+Reading suggested every find. Each test below failed before its fix, and has a control.
+
+| What was found | Test |
+|---|---|
+| **Mail was lost.** The site's script redirected a message that the account's rejected for one detail. For another detail it got `250`, and was only redirected to the same address. Both shared the first one's outbox entry, which was dropped when the relay refused it | `test_accepted_mail_is_not_dropped_with_the_redirect_of_a_rejected_delivery` |
+| **Mail reached another person.** After `weiss@` was deleted, its mail went to `weiß@`, and the other way round. [That had been taken as a price](spelling-notes.md) | `test_mail_for_a_deleted_account_reaches_nobody_with_another_spelling` |
+| A pass after the cut-over ignored `--pop3-deleted-flag` and said `identical`. POP3 offered the deleted mail | `test_a_pass_after_the_cut_over_heeds_the_keyword_that_it_is_given` |
+| An export made an incomplete list of withheld mail pass for complete, with the same result | `test_an_export_does_not_settle_what_nobody_has_said` |
+| Known before: a token from Entra ID without `xms_edov` opened the mailbox that its `email` named | `test_entras_email_counts_only_if_entra_has_verified_it` |
+| Known before: one event that always got 403 held up all others | `test_one_forbidden_event_holds_up_no_other_and_a_wrong_secret_loses_none` |
+| Known before: a spoilt line end at the end of the open history file lost an event uncounted. The property test now passes 10,000 cases | `test_a_spoilt_end_of_the_history_is_counted` |
+
+Two of the fixes had other options:
+
+- **The webhook.** Dropping an event after some tries would lose all events while a secret is wrong. Trying the next event would break their order whenever a secret is mended.
+  So the node repeats an event that was taken, or sends an empty body. The first version failed its test, since the library sends no `Content-Length` with an empty body.
+- **Entra.** Demanding a claim of verification from every issuer would lock out the sites whose issuer sends none. So Entra is known by its issuer's host. No real tenant was tried.
+
+| What was tried, and showed nothing wrong | How much |
+|---|---|
+| Scripts with odd folder names, missing parents, special uses, hundreds of keywords and refused redirects, beside 0.4.0 | 39 scripts, with a short and a long message. The four differences all follow from a refused redirect now leaving through the outbox |
+| Redirects, responses, notifications, discards and rejections, with half and one and a half times the needed quota | 36 cases, all as the manual says |
+| Waiting responses, notifications and redirects through a rename, a growth, `verify` and a dead node | 360 entries, each sent once |
+| Deliveries with all three while the active was killed four times | 942 messages, each saved once. No response went twice without the mark of a repeat |
+| Line ends, NULs and 3,000 characters in a notification's variables | 6 subjects. No field was injected |
+| Multiparts without parts, 100 levels, 5,000 siblings, and encoded boundaries and charsets, in FETCH, SEARCH and Sieve | 23 messages. Sieve and SEARCH differed only past Sieve's limit on parts |
+| The same STORE, COPY, MOVE, EXPUNGE, FETCH and STATUS commands, pipelined and one by one, after another session's expunge and append | 60 seeds of about 10 commands. The tagged replies, the statuses and the final flags were the same |
+| Folded spellings after two renames and a growth. MODSEQs of accounts that were deleted around a growth and migrated again. POP3 after `RENAME INBOX` | One run each |
+
+**Not tried.** Forcings, restores and full disks beside these features. The guard against commands that the network holds back, and the changes to SASL, were only read.
+
+**Left as it is, and in the manual.** A removed alias leaves no record, so its mail can go to an account with another spelling.
+A pass after the cut-over that is given no option for POP3 offers the new mail that it brings. A webhook that refuses empty bodies is still held up if the first event after a start is forbidden.
