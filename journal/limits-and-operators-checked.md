@@ -64,8 +64,11 @@ A row holds if each design that avoids it breaks something that release 0.4.0 al
 | A restore by this release, after the finish, to a time under 0.4.0 | The same mail, and a higher UIDVALIDITY |
 | An archive that both releases have written, verified and restored by each | The same mail |
 | A session that is open across a forcing, on a node without a copy | It is closed, and shows no lower value |
+| An export of ten scripts with odd names, such as `..` and `a.sieve`, and a migration of it | The same names, and the same one is active |
 
-These were only read: pruning beside an unreadable manifest keeps all packs, an exported script's name cannot leave its folder, and no account moves before its database is confirmed.
-The changes to `node add`, to uploads under a mount point, and to put-back from a damaged copy were not tested anew.
+These were only read: pruning beside an unreadable manifest keeps all packs, `node add` widens no address unasked, and no account moves before its database is confirmed.
+The changes to uploads under a mount point, and to put-back from a damaged copy, were not tested anew.
+
+`test_a_node_that_missed_a_removal_tells_the_removed_node_nothing_of_any_account` failed in one of two runs, in its set-up. The paused node heard of its own removal when it went on, and stopped, so the test's link never came. That race in the test is not mended.
 
 **Tests.** `test_crossed_forcings`, `test_forgotten_removals`, `test_unmounted_removal.UnwatchedChange`, `test_orders_saved_first.OldDisk`.
