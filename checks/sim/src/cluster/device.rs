@@ -154,7 +154,10 @@ impl Cluster {
         let stall = device.disk.take_stall();
         let copies = self.copies();
         match &result {
-            Ok(outcome) => self.sources.note_io(run.node, &request, outcome, copies),
+            Ok(outcome) => {
+                self.sources.note_io(run.node, &request, outcome, copies);
+                self.look_for_short_segment(run.node, &request);
+            }
             Err(_) => self.note_failure_in(run.node, request.file().kind),
         }
         let delay = stall + micros(&mut self.random, 20, 500);

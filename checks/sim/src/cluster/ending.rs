@@ -340,8 +340,11 @@ impl Cluster {
             scrub_every: Duration::MAX,
             ..RepairSettings::default()
         });
-        self.await_scrubbers();
-        self.await_reclaiming();
+        let reclaimed_at = self.await_scrubbers_and_reclaiming();
+        // The scrubber and the zeroing commit nothing, so their time is no excuse for a late commit.
+        let commits_end_by = reclaimed_at
+            + self.swarm.config.checkpoint_interval.mul_f64(1.25)
+            + (RECOVERY_TIMEOUT - STRAGGLERS);
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
         let zeroing_time = self.swarm.zeroing_time().mul_f64(1.25);
@@ -366,6 +369,11 @@ impl Cluster {
                 deadline = deadline.max(self.now + ZEROING_SAVED_WITHIN + STRAGGLERS);
             }
         }
+        assert!(
+            self.logs.last_commit_written_at() <= commits_end_by,
+            "hang: commits go on {}",
+            self.describe()
+        );
         let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
         assert!(
             !NODES.iter().any(has_segments),
@@ -389,35 +397,33 @@ impl Cluster {
         self.stirred_at = self.now;
     }
 
-    /// A large database's pass takes longer than any recovery may.
-    fn await_scrubbers(&mut self) {
-        let began = self.now;
-        for node in NODES {
-            while self.replica(node).store().bookmark() > PageId(0) {
+    /// Each has its own limit, and neither adds to the other's. Returns when the last upload went.
+    fn await_scrubbers_and_reclaiming(&mut self) -> Duration {
+        let (began, mut reclaimed_at) = (self.now, self.now);
+        let is_scrubbing = |it: &Self, node| it.replica(node).store().bookmark() > PageId(0);
+        while self.mail_state.has_uploads() || NODES.iter().any(|&it| is_scrubbing(self, it)) {
+            // A large database's pass takes longer than any recovery may.
+            for node in NODES.into_iter().filter(|&it| is_scrubbing(self, it)) {
                 let bytes = PageId(self.replica(node).store().page_count()).offset();
                 let seconds = bytes / RepairSettings::default().scrub_bytes_a_second;
-                let deadline = began + Duration::from_secs(seconds).mul_f64(1.25) + STRAGGLERS;
                 assert!(
-                    self.now < deadline,
+                    self.now < began + Duration::from_secs(seconds).mul_f64(1.25) + STRAGGLERS,
                     "hang: a pass of the scrubber never ends {}",
                     self.describe()
                 );
-                self.run_for(LOOK_EVERY);
             }
-        }
-    }
-
-    /// An upload that was given up is freed when its lease ends, and that is the last change.
-    fn await_reclaiming(&mut self) {
-        let deadline = self.now + (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
-        while self.mail_state.has_uploads() {
-            assert!(
-                self.now < deadline,
-                "hang: an upload stays {}",
-                self.describe()
-            );
+            // An upload that was given up is freed when its lease ends, and that is the last change.
+            if self.mail_state.has_uploads() {
+                assert!(
+                    self.now < began + (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25),
+                    "hang: an upload stays {}",
+                    self.describe()
+                );
+                reclaimed_at = self.now + LOOK_EVERY;
+            }
             self.run_for(LOOK_EVERY);
         }
+        reclaimed_at
     }
 
     fn compare_page_files(&self) {

@@ -84,6 +84,10 @@ impl Logs {
         self.tip.position
     }
 
+    pub fn last_commit_written_at(&mut self) -> Duration {
+        self.find(self.tip).map_or(Duration::ZERO, |it| it.written)
+    }
+
     /// The starts of the committed records that lie wholly between two positions.
     pub fn records_between(&self, from: Position, to: Position) -> Vec<Position> {
         let ends = self.history.range(from + 1..).map(|(_, end)| end);

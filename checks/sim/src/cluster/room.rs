@@ -1,6 +1,6 @@
 //! Whether a copy may give up precautions now (I9): its alarm for room stands, and has a cause.
 
-use candor_disk::{Disk, FileKind};
+use candor_disk::{Disk, FileKind, Request, SegmentName};
 use candor_replica::NodeId;
 
 use super::world::Cluster;
@@ -44,7 +44,8 @@ impl Cluster {
         let lengths = self.segment_files(node).map(|(file, ..)| disk.length(file));
         let kept: u64 = lengths.map(|it| it.expect("memory does not fail")).sum();
         // A disk that drops writes has shorter segments than the copy can know.
-        let kept = kept.max(u64::from(self.liars.is_suspect(node)) * kept_bytes);
+        let was_misled = self.liars.is_suspect(node) && self.sources.has_segment_cut_short(node);
+        let kept = kept.max(u64::from(was_misled) * kept_bytes);
         let percent = size.total_bytes / 100;
         let budget = percent * u64::from(self.swarm.repair.kept_log_percent);
         // Old precautions go while there is still room for the next.
@@ -55,6 +56,26 @@ impl Cluster {
     pub(super) fn list_segments_at_opening(&mut self, node: NodeId) {
         let found = self.disk(node).inner().segments(self.swarm.config.database);
         (self.sources).note_segments_at_opening(node, &found.expect("memory does not fail"));
+    }
+
+    /// Called with each request that the disk has confirmed.
+    pub(super) fn look_for_short_segment(&mut self, node: NodeId, request: &Request) {
+        if let Request::Write { offset, data, .. } = request
+            && let FileKind::Segment(name) = request.file().kind
+        {
+            let end = offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
+            let length = self.disk(node).inner().length(request.file());
+            if length.expect("memory does not fail") < end {
+                self.sources.note_cut_short(node, name);
+            }
+        }
+    }
+
+    /// As another program would, while the node is down.
+    pub fn lose_segment(&mut self, node: NodeId, name: SegmentName) {
+        let file = self.file(FileKind::Segment(name));
+        (self.disk(node).inner().remove(file)).expect("memory does not fail");
+        self.sources.note_cut_short(node, name);
     }
 
     pub(super) fn note_failure_in(&mut self, node: NodeId, file: FileKind) {

@@ -45,6 +45,8 @@ pub(super) struct Log {
     doomed: Vec<SegmentName>,
     /// The same, until the disk has removed them.
     leaving: BTreeSet<SegmentName>,
+    /// Segments that a fault has left shorter than the writes which the disk had confirmed.
+    cut_short: BTreeSet<SegmentName>,
 }
 
 #[derive(Default)]
@@ -59,9 +61,11 @@ struct Holdings {
     seen_by_this_copy: FxHashMap<PageId, Position>,
     /// The same, in a segment of images.
     saved: FxHashMap<PageId, Position>,
-    /// The pages that it has found torn, and the newest version that it has since written of each.
+    /// The pages that it has found torn, and the version that it first wrote of each after that.
     /// A start makes that from the torn bytes and its log, and so never reads the page whole.
     torn: FxHashMap<PageId, Position>,
+    /// Those of them that it has not written yet.
+    still_torn: FxHashSet<PageId>,
     /// Those of them that it has neither written nor taken for damaged since it read them.
     being_redone: FxHashSet<PageId>,
     /// For those that it then wrote, the checkpoint before which that needed no log.
@@ -155,10 +159,21 @@ impl Sources {
         self.0[node].log = log;
     }
 
-    /// A lying disk may have lost whole segments. Their names can then be used again.
+    pub fn note_cut_short(&mut self, node: NodeId, segment: SegmentName) {
+        self.0[node].log.cut_short.insert(segment);
+    }
+
+    pub fn has_segment_cut_short(&self, node: NodeId) -> bool {
+        !self.0[node].log.cut_short.is_empty()
+    }
+
+    /// A disk that dropped a segment's writes may lack it. Its name can then be used again.
     pub fn note_segments_at_opening(&mut self, node: NodeId, found: &[SegmentName]) {
         let log = &mut self.0[node].log;
         let lost = Vec::from_iter(log.segments.extract_if(.., |name| !found.contains(name)));
+        if let Some(name) = lost.iter().find(|name| !log.cut_short.contains(name)) {
+            panic!("last source given up: node {node} lacks {name:?}, which its disk had taken");
+        }
         let is_left = |entry: &Entry| {
             let holds_it = |name| holds(name, entry.lsn);
             !lost.iter().any(holds_it) || log.segments.iter().any(holds_it)
@@ -267,7 +282,7 @@ impl Sources {
                         && claimed_version(image) > Some(Lsn::NEVER)
                     {
                         let page = PageId((at / PAGE_BYTES as u64) as u32);
-                        ours.torn.entry(page).or_default();
+                        ours.still_torn.insert(page);
                         ours.being_redone.insert(page);
                     }
                 }
@@ -275,13 +290,11 @@ impl Sources {
             (Request::Write { offset, data, .. }, FileKind::Pages, _) => {
                 let images = data.iter().flat_map(|it| it.chunks_exact(PAGE_BYTES));
                 for (number, image) in ((offset / PAGE_BYTES as u64) as u32..).zip(images) {
-                    if let Some((newest, written)) = ours
-                        .torn
-                        .get_mut(&PageId(number))
-                        .zip(claimed_version(image))
+                    if let Some(written) = claimed_version(image)
                         && ours.ever_logged.contains(&written)
+                        && ours.still_torn.remove(&PageId(number))
                     {
-                        *newest = written.position.max(*newest);
+                        raise(&mut ours.torn, (PageId(number), written));
                         if ours.being_redone.remove(&PageId(number))
                             && written.position >= ours.log.checkpoint
                         {
@@ -307,6 +320,7 @@ impl Sources {
             (Request::Remove { .. }, FileKind::Segment(name), _) => {
                 ours.log.segments.remove(&name);
                 ours.log.leaving.remove(&name);
+                ours.log.cut_short.remove(&name);
                 for entry in std::mem::take(&mut ours.log.beyond_ring) {
                     match self.0[node].has_segment_of(entry.lsn) {
                         true => self.0[node].log.beyond_ring.push(entry),

@@ -181,8 +181,7 @@ fn the_gaps_of_segments_that_are_deleted_are_no_longer_asked_for() {
         }
         (0..2).for_each(|_| scrub_once(cluster, victim));
         for name in segments(cluster, other) {
-            let file = cluster.file(FileKind::Segment(name));
-            cluster.disk(other).inner().remove(file).unwrap();
+            cluster.lose_segment(other, name);
         }
         [other, away]
             .into_iter()
