@@ -6,6 +6,9 @@ its replacement must be as strict. Such a change belongs in a commit of its own,
 Unless it says otherwise, every entry below, back to 78fa4cc, was checked by someone who did not make the change, by reading the old and the new text.
 Entries marked † were not recorded when they were made. Most of those share a commit with the code that they follow.
 
+An *outcome* says what became of a row that was less strict, when all such rows were gone through for 0.5.0.
+Nobody else has checked the changes that it calls **restored** or **tightened**, or those in later sections that are called **mended**.
+
 ## Found wanting, and mended
 
 These four mends were made by the one who checked. A third person has since checked them: each restores an earlier verdict or adds one.
@@ -24,13 +27,13 @@ These four mends were made by the one who checked. A third person has since chec
 | A page that all copies lost is excused only if `last_resort.rs` cannot rebuild it from all three disks. The excuse for a seeded third copy needs the alarm for room. `sources.rs` checks I9, and no segment may be left at the end. Any lost page used to pass if several disks had lied | Stricter. `has_no_chores` skips a node that is down, where it panicked; at the verdict all are up. `sources.rs` leaves what a seed discards to scenarios, and one alarm for room waived a node's precautions for the rest of the run, which is mended in a later row |
 | A destructive change that was given up may not follow a saved change that began later (I11), in `history.rs` and `register.py`. `test_checker` had accepted such a history, and now expects the violation | Stricter: fewer histories pass, and no new ones |
 | Logs and histories are judged for each timeline, since a forced activation rightly forks the log. A change that was given up ends with its timeline | The same without an operator: a new timeline fails as `greater loss`, and a diverged copy as `false alarm`. `forced.rs` demands the three paths that `cluster.rs` does not |
-| `greater loss` counts commits. An ordinary activation had overtaken a forced one, and cut bytes that were shown as kept but never committed | Narrower, and rightly so: the test was wrong. One lost commit still fails it |
+| `greater loss` counts commits. An ordinary activation had overtaken a forced one, and cut bytes that were shown as kept but never committed | Narrower, and rightly so: the test was wrong. One lost commit still fails it. *Outcome:* kept. The old check blamed the loss of bytes that were never committed |
 | A copy may stop with `StoreError::Unread`, to try its reads again | As for a disk error: it must still come back |
 | † The router's `NoRoom` is "try again" | As strict. The judge takes it like any change given up, and a healed cluster must still take mail |
 | The store's simulation excuses only a checkpoint's own block that was bad at a start, and plays the peers' part. The writer no longer reads the blocks that it used to be excused for | Excuses less |
 | Added: `two leaders`, `broken promise`, `stuck`, and the whole-state checks of `store`, `replica` and `mail` | Only more ways to fail |
 | The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Right for an empty disk, but **looser** for a clone: it began with no log on record, so it could drop what it was copied with. It now inherits the original's; that mend only adds checks, as a third reader confirmed. As before, a page that one twin saw right counts for both |
-| `forked log` was a false alarm in `forced` seeds 100, 360 and 591. A force kept records that the old timeline had cut, and a copy that was catching up committed them before it reached the new timeline's first record. Such a commit now passes, but only if a later timeline has committed that very record, by hash, and the copy has promised that timeline's epoch or a later one. Runs without an operator are judged as before | Narrower than the old check only in that one case. A copy that commits any other record, or has not promised the new timeline, still fails |
+| `forked log` was a false alarm in `forced` seeds 100, 360 and 591. A force kept records that the old timeline had cut, and a copy that was catching up committed them before it reached the new timeline's first record. Such a commit now passes, but only if a later timeline has committed that very record, by hash, and the copy has promised that timeline's epoch or a later one. Runs without an operator are judged as before | Narrower than the old check only in that one case. A copy that commits any other record, or has not promised the new timeline, still fails. *Outcome:* kept. The old check blamed a right commit |
 
 ## The simulator's faults and scenarios
 
@@ -52,7 +55,7 @@ These four mends were made by the one who checked. A third person has since chec
 |---|---|
 | `taking_the_epoch_from_the_disk_loses_mail` searches without `tells_instances_apart`, which is a second defence | The search that it made before, now with a control |
 | Six old scenarios, and those of read errors, tell instances apart, as the product does | Same budgets and sights, and two more promises |
-| Two trusted copies must resume service only if the record names their instances | Narrower, because I11 narrows the promise. Three copies must resume as before |
+| Two trusted copies must resume service only if the record names their instances | Narrower, because I11 narrows the promise. Three copies must resume as before. *Outcome:* kept. The old demand contradicts I11 |
 
 ## Other tests
 
@@ -108,7 +111,7 @@ These four mends were made by the one who checked. A third person has since chec
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again. A third person read that mend: it only narrows what passes |
 | The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_restore_points.StalledUpload` takes the node after the active for the uploader. Just after the start the active may be standing in, and a like set-up that took it once waited in vain | No limit or assertion changed. It fails without the fix, and passed 5 of 5 with it. Checked by another: as strict, since only the choice of the node in the set-up changed |
-| `test_restore_points.StalledCommit` kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has |
+| `test_restore_points.StalledCommit` kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has. *Outcome:* a later row has mended it, with two cases of a failover |
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
 | `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Checked by another: stricter |
@@ -125,7 +128,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_node_that_keeps_crashing_is_rebuilt` lets the crashes go on until the rebuild has ended, where it asked after four whether one had begun | The same outages and wait. The old form passed with the fix too, but left the planner about a second, and skipped itself on a slow machine. Checked by another: it demands more, a finished rebuild, but gives that 60 s of crashes. Where one outage outlasts the wait it now passes without showing anything, as it used to skip |
 | `test_an_empty_mailbox_takes_mail_for_more_than_a_lap_of_the_ring` demands that disks of 48 MiB refuse at once and say why. It then enlarges them to 96, and demands the same two laps, with no retry. The gauge's unit test demands no spare room on such disks | No ring of 64 MiB fits in 48. Checked by another: the product's answer has changed, and the test is as strict about the new one. A disk that cannot hold its rings takes no mail at all |
 | `test_one_small_disk_is_logged_and_refuses_no_mail` has disks of 176 and 512 MiB, not 64 and 400, and twice the mail | A disk of 64 now gives up its active from the start, which would race with the first assertion. The old form still passed once. No assertion changed. Checked by another: as strict. The small disk must still fill, raise its alarm and log the cause |
-| The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Checked by another: as strict for reads and writes, but **narrower** than the test of the known issue: a page file's hung sync is still excused after long queues |
+| The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Checked by another: as strict for reads and writes, but **narrower** than the test of the known issue: a page file's hung sync is still excused after long queues. *Outcome:* a later row has mended it for a sync that takes twice as long. A shorter excuse is a known issue |
 | `a_deposed_active_finishes_no_move_alone_after_a_restore` no longer demands that its script fails when the restore is unseen, since that is fixed | The same script. It must now hold by the noticed restore alone, and its unseen twin must fail without the watch rule. The simulator hides more restores than before. Checked by another: stricter. Each of the two defences must hold alone, and the script fails without both |
 | `test_an_added_node_gets_no_used_number` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Checked by another: the same text |
 | `receipts_of_settled_calls_and_of_old_runs_go` counts one more record: the graveyard's highest id, which now lies among the receipts too | The count is still exact, and those of receipts and floors are as before. Checked by another: as strict |
@@ -135,7 +138,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Checked by another: as strict. The consent changes only the rounds that would now be refused, and a new test demands that refusal |
 | The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Checked by another: **looser** in two ways. In later timelines a few renames excused any change of value, and the plain model asked the product's own record whether a rise was due. Mended in a later row |
 | The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Checked by another: as strict. The swap that begins a move always sets `move_begun_in` to its own version, so no move goes unchecked |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **looser**. The slow growth is real, and passes the bound. Mended in a later row |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **looser**. The slow growth is real, and passes the bound. Mended in a later row. *Outcome:* restored earlier. `test_bounds` has 30 rounds of 32 senders and 15 of 128, and both must pass |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |
 | When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Checked by another: no verdict or excuse has changed, and absences of 6 to 8 s now come as a move closes |
 | `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Checked by another: as strict. No verdict or excuse changed |
@@ -155,14 +158,14 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` also kills the nodes that know of the removal | A peer now tells of it, so the link would last only moments, and the expected failure would be a race. The same assertion. The case with such a peer is a new test. Checked by another: it now shows just the case that is still open, and the new test has the other |
 | Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Checked by another: both are stricter |
 | † `forced` demands 20 runs with several liars, and fewer than one in twenty that lose a page. The model's searches of noticed restores do without the watch | Checked by another: stricter |
-| † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again |
+| † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again. *Outcome:* **restored.** It asserts that a verification begins and ends during the pause, and that a second follows |
 | † `a_rename_onto_a_name_that_an_earlier_release_deleted…` passed with a fix that was then undone. It and its twin for a rename are now one test that is expected to fail | Checked by another: the same verdict, and the bug is a known issue. Only the deletion is still shown |
 | † Tests of bugs that are fixed are no longer expected to fail: in `archive`, `mail`, `protocol`, `replica`, the simulator's `forcing` and `old_copies`, `test_bounds` and `RemovedNode`. `a_client_hears_from_the_server…`, `a_deleted_log_outlasts_a_crash` and the test of `user restore` have one more case each | Checked by another: the same steps and verdicts, or more |
 | † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Checked by another: the same load and bound, but it can now never fail CI. The skip must go with the fix |
 | `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
 | `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but let any copy be set aside, not only the replaced one. So it now also starts both nodes, and demands that no other is. Checked by a third: that only demands more, and waits longer than a diverged copy may stay |
-| The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails. Since narrowed to its cause by the second who checked: it excuses only the tick that an active takes when the leases end, which a patrol asks for of an idle copy whose replica wants none. If that tick does anything, the check fails as before. Seed 27,000,991 needs the exception, and passes. The narrowing only demands more. Checked by another: all that passes now passed before the narrowing |
+| The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails. Since narrowed to its cause by the second who checked: it excuses only the tick that an active takes when the leases end, which a patrol asks for of an idle copy whose replica wants none. If that tick does anything, the check fails as before. Seed 27,000,991 needs the exception, and passes. The narrowing only demands more. Checked by another: all that passes now passed before the narrowing. *Outcome:* kept. The one tick is right, and it must do nothing |
 | `a_diverged_copy_supplies_a_page_before_it_makes_way` and `a_supplied_page_outlasts_the_loss_of_two_disk_caches` are no longer expected to fail. `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up` look for the lost page when the copy is set aside, not at their deadline. `Sabotage::SetAsideAtOnce` also stops the reading of that copy | [Repair now gets the page from the log that was set aside](bugs/repair-did-not-read-what-was-set-aside.md), which both now demand. The same steps and deadlines. Checked by another: these are as strict, and the two that get the page back now also verify it. But reading what was set aside hid a copy that went too early from `a_diverged_copy_supplies_pages_before_it_is_set_aside`, `a_diverged_copy_supplies_a_page_that_nobody_had_missed` and `a_diverged_copy_stays_until_the_page_that_it_supplied_is_read_back`. They now demand that the page has been supplied at the moment when the copy is set aside |
 | `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced` shares its set-up with a new test | The same seed, steps and assertions. Checked by another: as strict |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` knows that the backed-up id was used by the value 3,489,660,928, where it wanted one within 10 of the source's | An account that far ahead now starts [beyond the clocks](bugs/uidvalidity-beyond-the-clock-came-back.md). The same steps, and the value must still be above the source's. Checked by another: where the highest id is lost too, it let a value just above the source's pass. That must now be above 3,489,660,928 |
@@ -174,15 +177,15 @@ These four mends were made by the one who checked. A third person has since chec
 | † The simulator's copies read what their node has set aside, until its disk is replaced. Its check of sources allows that one in a cluster with an operator | [Repair does so](bugs/repair-did-not-read-what-was-set-aside.md). Checked by another: no other cluster may set a copy aside, and the checks of pages and of clients are unchanged |
 | `a_paused_active_finishes_no_move_whose_new_copy_has_gone_since` and `a_fork_supplies_no_page_that_merely_has_the_same_version` share their steps with new tests | Only moved, by the one who checked the rows above. The same seeds, steps and assertions. Checked by another: as strict. That one's tightenings in the rows above only demand more |
 | `test_postfix_takes_submission_by_every_kind_of_login…` lets Postfix's queue empty before it restarts a node | It failed once with a message twice. The restart had killed the node between saving and the `250`, so Postfix sent it again, as LMTP demands. The test is about logins, and asserts the same. Checked by another: as strict. The same logins, and still exactly five messages |
-| The simulator's checker lets a change in doubt tell its folder's id, if no answer in that history has | [A false verdict](bugs/checker-did-not-know-a-selected-folder.md). Every later answer must agree with that id. Checked by another: it acts only on an id whose telling a forcing gave up, so all other histories are judged as before. It could excuse one wrong case: such a change reaches another folder of that name, whose own id no answer in that history ever tells |
+| The simulator's checker lets a change in doubt tell its folder's id, if no answer in that history has | [A false verdict](bugs/checker-did-not-know-a-selected-folder.md). Every later answer must agree with that id. Checked by another: it acts only on an id whose telling a forcing gave up, so all other histories are judged as before. It could excuse one wrong case: such a change reaches another folder of that name, whose own id no answer in that history ever tells. *Outcome:* kept. The old check gave a false verdict, and no answer in such a history could tell the two cases apart |
 | `a_truncated_log_is_noticed_soon_and_once` truncates a second time, and is now `…once_each_time`. `a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside` shares its steps with a new test | Checked by another: the first demands more, and the second has the same steps and assertions |
 | `a_node_that_knows_no_archive_takes_no_older_one…` is now `…takes_none_that_the_others_do_not_find`, and goes through the whole joining. The archive's rig answers for two partners | Checked by another: the same three cases and verdicts, and one more |
 | `a_higher_timeline_beats_one_that_it_never_knew…` gives the rule a noted commit, which the rule now reads, and has one more case | Checked by another: the same verdicts, but the cases without a noted commit had gone. The one who checked put them back beside the new ones, which only demands more |
 | † 99500a8: `copies_move_under_every_fault` counts `PageLostToLies` and `PageLostBeyondHelp` together against its limit of one run in twenty, where it counted only the second | This is the second of the "two mends by the one who checked" above. Checked by another: stricter. The seeds and the limit are the same, and the sum is never less than the old count |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Checked by another, by reading: as strict in its bound and its 19,200 messages, and stricter without the skip. But it is another load: its 25 MB in flight can alone explain the failure, and no test now shows the slow growth under 32 senders |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Checked by another, by reading: as strict in its bound and its 19,200 messages, and stricter without the skip. But it is another load: its 25 MB in flight can alone explain the failure, and no test now shows the slow growth under 32 senders. *Outcome:* restored earlier, by `…does_not_creep_past_its_bound_under_32_senders` |
 | `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Checked by another: as strict. The directory sends the same bytes in the same order, `contains_key` only follows the set's change to a map, and for the old delays the line's two new methods do what the defaults did |
 | `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |
-| `a_segment_that_writers_wait_for_takes_few_requests…` allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |
+| `a_segment_that_writers_wait_for_takes_few_requests…` allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19. *Outcome:* **not restored.** Ten requests take 8 MiB each, which breaks the bound on memory |
 | `the_files_that_a_move_left_under_the_mount_point…` no longer sleeps, and adds a node that sees the copy first. `a_node_that_knows_no_archive_takes_none…` also refuses a time 8 ms off | The archive is now told by a file in it, and by the very same time. Checked by another: both are stricter |
 | `a_folder_does_not_get_back_a_use_that_another_has_now` gives the folder two uses | Checked by another: stricter. Both old outcomes remain, and a partial overlap is added |
 | `mail_that_left_out_copies_took_after_a_restore…` shares its steps with a new test, and saves a backup of etcd among them. `a_forcing_of_a_copy_that_the_last_left_out…` has two more cases | The same faults and assertions. Checked by another: both are as strict |
@@ -199,38 +202,38 @@ These four mends were made by the one who checked. A third person has since chec
 | Tests that start nodes from `candor init` pass `--allow-unconfirmed-reads` and `--allow-cleartext-etcd` | Both are now refused without consent. No assertion changed |
 | Expected failures whose bugs are fixed are unmarked: in the store's `set_aside` and `stray_roots`, mail's validities, the archive, MIME, Sieve, admission and the simulator's forcings | The same steps and verdicts, or more |
 | `format_3_is_written_byte_for_byte` has a fixture with fingerprints | The old one is kept, and must still be read. Checked by another: stricter |
-| `a_foreign_copy_is_left_alone_however_little_of_it_there_is` lets foreign roots be salvaged if every other file is empty | **Weaker in that case,** which has the very bytes of two stray roots in an empty copy. Checked by another: a root with any one foreign page, log or map is still refused, so no mail is overwritten |
+| `a_foreign_copy_is_left_alone_however_little_of_it_there_is` lets foreign roots be salvaged if every other file is empty | **Weaker in that case,** which has the very bytes of two stray roots in an empty copy. Checked by another: a root with any one foreign page, log or map is still refused, so no mail is overwritten. *Outcome:* kept. No test can demand two answers for the same bytes |
 | The fuzzer `mail_pages` takes its forged pages' fingerprints out of the map | Otherwise they would not reach the mail code |
-| `the_same_copies_fail_over_if_their_active_died_and_the_coordinator_only_restarted`: two of five now wait, and fail over within the same 5 s once a third is up | Checked by another: **weaker in liveness,** by design. It cannot be told from an unseen restore |
+| `the_same_copies_fail_over_if_their_active_died_and_the_coordinator_only_restarted`: two of five now wait, and fail over within the same 5 s once a third is up | Checked by another: **weaker in liveness,** by design. It cannot be told from an unseen restore. *Outcome:* kept. The old demand would also fail over after an unseen restore |
 | `old_copies_do_not_fail_over_after_a_restore_…` and `a_deposed_active_does_not_go_on_with_an_empty_copy_…` run both kinds of restore, and fail without the votes | Checked by another: stricter |
-| `a_lone_active_whose_watch_has_broken_says_so_…` and `a_lone_active_rebuilds_on_an_operators_word_…` kill a third node | With a majority there is no wait to test. Checked by another: the same assertions, but the first no longer shows that an empty copy alone is enough |
+| `a_lone_active_whose_watch_has_broken_says_so_…` and `a_lone_active_rebuilds_on_an_operators_word_…` kill a third node | With a majority there is no wait to test. Checked by another: the same assertions, but the first no longer shows that an empty copy alone is enough. *Outcome:* kept. The old steps have a majority, and so no wait to end |
 | `force_after_left_out_copies_went_on` asserts the new wait, and makes its fork by an operator's wrong word | Checked by another: stricter |
 | `test_it_rebuilds_a_copy_though_etcd_has_restarted` (four nodes, expected to fail) is replaced by a test with five | The wait stands for four, and `test_it_rebuilds_a_copy_on_an_operators_word` asserts it |
-| The archive's `mounts.rs` is deleted with the guesses that it tested | `labels.rs` has its refusals, and its three expected failures pass there. Checked by another, by the tests' names: no unit test is left for the loss of both descriptions |
+| The archive's `mounts.rs` is deleted with the guesses that it tested | `labels.rs` has its refusals, and its three expected failures pass there. Checked by another, by the tests' names: no unit test is left for the loss of both descriptions. *Outcome:* restored earlier, by `an_archive_that_has_lost_both_descriptions_*` |
 | The tests of an emptied archive demand a refusal until `begin --anew`. Those of uploaders fail by the label, not by a partner's time | Checked by another: stricter, and the same limits |
 | `only_the_times_that_a_wrong_clock_makes_doubtful_are_refused` marks the archive complete. `a_search_that_meets_too_many_changes_proves_no_loss` has a gap in the log. `StalePages` and two tests of lost pages first wait until no log is kept for the archive | Each set-up relied on a bug. Checked by another: as strict |
-| `what_an_earlier_release_uploaded_after_a_restart_is_not_misdated` has the election that a restart brings | Checked by another: it **covers less** than the expected failure did. The rest is a known issue |
+| `what_an_earlier_release_uploaded_after_a_restart_is_not_misdated` has the election that a restart brings | Checked by another: it **covers less** than the expected failure did. The rest is a known issue. *Outcome:* restored earlier. The test also uploads before the election |
 | `test_the_last_mail_of_an_active_that_dies_without_etcd_is_restored` (new) pauses the active, and kills it once a passive has the record | It failed once in its set-up. The same assertion. Not checked by another |
 | `test_a_restore_waits_out_seconds_of_slow_down` (new) begins its 503s at `/db1/`, not at `db1` | Those letters occur in signatures, and opening an archive fails fast on purpose. Checked by another: as strict |
 | Four tests of UIDVALIDITY, and the simulator's judge of it, follow the stamped counter | Checked by another: as strict, for the new rule |
 | `a_name_that_is_no_longer_listed_still_bars_lower_values` went with its list. The test of a listing's old bytes only reads them. That of receipts counts the level's record | `no_name_falls_after_more_of_them_than_are_remembered` covers the floor. Not checked by another |
 | The tests of a put-off redirect and of a wrong clock moved to `test_outbox`, and expect `250`. That of the drop after four hours is deleted | Checked by another: as strict. The replacement had no relay that stays down, so that was added |
-| Two tests of a purged source became `a_purge_of_any_size_…_is_put_back`. `keywords_that_a_maildir_cannot_name_are_migrated` is deleted | Checked by another: stricter on the bytes, but the mail need no longer stay visible. No code could pass the deleted one |
+| Two tests of a purged source became `a_purge_of_any_size_…_is_put_back`. `keywords_that_a_maildir_cannot_name_are_migrated` is deleted | Checked by another: stricter on the bytes, but the mail need no longer stay visible. No code could pass the deleted one. *Outcome:* kept. The mail must return byte for byte |
 | `test_a_token_that_a_removed_node_had_fetched_for_another_opens_nothing` is replaced by a test that no token is given. A refusal in `test_tokens` is 403, not 409 | The old set-up needed the bug |
 | Sieve's tests of loops demand no redirect and a kept message, not an error | Checked by another: two had become weaker, since cases that must be sent passed on an error too. Both are tightened |
 | The tests of outvoted clocks moved to `host::clock`. MIME's stored form differs in its version byte | Checked by another: one compared only hours, so a test with an exact value was added. The others are as strict |
 | Three LDAP tests demand "try again" for an app password in an outage. One waits until slapd has stopped | Checked by another: stricter |
 | The simulator's account of a disk's log follows backups, rollbacks and wipes | It kept the segments of a replaced disk: [a false verdict](bugs/checker-kept-the-segments-of-a-replaced-disk.md). Checked by another, by reading: it no longer counts segments that are gone |
-| The simulator's ending still allows 30 s, but stops that clock for up to 60 s while a diverged copy is asked for a page that rotted on every disk | Checked by another, by reading: **looser in that one state,** in which a scenario demands a wait of 50 s. Any other wait fails as before, and a test shows that |
-| `a_write_that_both_files_lose_is_noticed`, an expected failure that nothing could pass, gave way to `test_lost_orders` | Checked by another: **narrower,** since it covers drains only. The rest is a known issue |
+| The simulator's ending still allows 30 s, but stops that clock for up to 60 s while a diverged copy is asked for a page that rotted on every disk | Checked by another, by reading: **looser in that one state,** in which a scenario demands a wait of 50 s. Any other wait fails as before, and a test shows that. *Outcome:* a later row has mended it. The excuse is gone |
+| `a_write_that_both_files_lose_is_noticed`, an expected failure that nothing could pass, gave way to `test_lost_orders` | Checked by another: **narrower,** since it covers drains only. The rest is a known issue. *Outcome:* restored earlier. `test_lost_orders` also has a rebalancing and a growth |
 | `pause_a_closing_move` waited for the new copy to be deleted, which the fix prevents. It now demands that the copy stays | Checked by two others: as strict |
 | `test_no_node_number_is_used_again_after_an_unseen_restore` no longer demands that the first number is 4 | Checked by another: as strict. It refuses 4 and the number that was used |
-| `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement` gave way to the whole-cluster `unraised_forcings` | Checked by another: stronger in kind, but it has one seed, and its forcings are a day apart, not 20 s |
+| `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement` gave way to the whole-cluster `unraised_forcings` | Checked by another: stronger in kind, but it has one seed, and its forcings are a day apart, not 20 s. *Outcome:* **partly restored** earlier. `force_twice_apart` has other gaps, but still one seed |
 | `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy` fills a hundredth of the map, with a version for each page | Checked by another: the same bound, at the worst case |
 | Tests of waiting behind a long change have a waiter that still waits: a CREATE, a STORE, or a delivery near the quota. `long_changes::finish` lets a STORE take one step | Checked by two others: three had become weaker, and are tightened |
-| Four tests of lost leaves choose their leaf by the new layout | Checked by two others: as strict. No test has a lost leaf of flags stop a half-made STORE |
-| The test of an account that a fast clock added raises the level before the new timeline, and is no expected failure | Checked by two others: **narrower.** Going back to before the raise has tests of its own, without a fast clock |
-| `writing_zeros_over_an_unreadable_block_loses_committed_log` draws only ambushes and read errors. It passed, but searched for ten minutes | Checked by another: the same verdict, and the unbroken product meets that mix too. It no longer shows that the general mix finds this bug |
+| Four tests of lost leaves choose their leaf by the new layout | Checked by two others: as strict. No test has a lost leaf of flags stop a half-made STORE. *Outcome:* **restored,** by `test_a_lost_leaf_of_flags_that_stops_a_store_costs_no_mail` |
+| The test of an account that a fast clock added raises the level before the new timeline, and is no expected failure | Checked by two others: **narrower.** Going back to before the raise has tests of its own, without a fast clock. *Outcome:* no longer applies. No cluster serves at the level before that raise |
+| `writing_zeros_over_an_unreadable_block_loses_committed_log` draws only ambushes and read errors. It passed, but searched for ten minutes | Checked by another: the same verdict, and the unbroken product meets that mix too. It no longer shows that the general mix finds this bug. *Outcome:* **not restored.** The general mix took ten minutes to find the bug, and a pinned seed would lose it at any change of course |
 | `test_pipelines` leaves `* OK Still working` out of both transcripts | Checked by another: that line depends on time alone. All others are compared exactly |
 | The harness knows a node by its process's number and start time | A node was killed by no step of its test. The likely cause: another test's clean-up, whose dead node had had that number. No assertion changed. Not checked by another |
 | `test_fixtures.GoingBack` waits for the newest level | It follows the format. Checked by another: as strict |
@@ -239,20 +242,20 @@ These four mends were made by the one who checked. A third person has since chec
 
 | change | why, and how strict |
 |---|---|
-| The simulator's `growth` gave stopped movers a successor, after seed 5494 failed | Checked by another: **less strict**, since the product had no such successor. It is taken out, [the product is fixed](bugs/released-slots-had-no-owner.md), and the seed is pinned |
-| `they_wait_too_if_the_coordinator_went_back_unseen` failed, and was made to accept either wait | Checked by another: **less strict.** It now sets who reaches etcd first, and expects one wait for each order |
+| The simulator's `growth` gave stopped movers a successor, after seed 5494 failed | Checked by another: **less strict**, since the product had no such successor. It is taken out, [the product is fixed](bugs/released-slots-had-no-owner.md), and the seed is pinned. *Outcome:* restored in this very row |
+| `they_wait_too_if_the_coordinator_went_back_unseen` failed, and was made to accept either wait | Checked by another: **less strict.** It now sets who reaches etcd first, and expects one wait for each order. *Outcome:* restored in this very row |
 | `copies_on_a_forgotten_timeline_yield_though_the_coordinator_was_restored` gave way to `two_forcings_that_a_restored_coordinator_cannot_order_wait_for_an_operator` | The old one demanded going on in a state that equals one which sets newer mail aside. Checked by another: as strict |
 | The simulator's `start_chore` waits for applied log, as the admin API does | It hung seed 2134129323. Checked by another: as strict |
 | The tests of repairs that hold up reads, of a greedy account, of overload and of a third restore are no longer expected to fail | Only the marks went. The model of admission also reports slow calls, as the host does. Checked by another, but for the last: stricter |
 | `test_storms.FewLies` asserts `disk-lies` as soon as the name shows, and does not wait for it | Stricter. Checked by another |
 | Two tests of freeing pages use bodies of whole pages, and the simulator's `converting` rises to level 4 | Tails now move. Checked by another: as strict |
-| `traffic` does not count the write of a page that its transaction frees | No fault test. Checked by another: **looser**, so its figure for packing holds on a busy database |
+| `traffic` does not count the write of a page that its transaction frees | No fault test. Checked by another: **looser**, so its figure for packing holds on a busy database. *Outcome:* **not restored.** It is a measurement, and the test says that it holds for a busy database |
 | `test_no_user_is_restored_to_a_time_within_a_long_change` now demands all the mail, not a refusal | Checked by another: stricter |
-| `no_link_leads_out_of_a_maildir` and `test_migration` expect a link or a clash of names to be left out or mapped, not to fail the account | Checked by another: **weaker**, and they hid two new faults. `a_message_that_has_become_a_link_stays_here` and `either_of_two_namesakes_*` close that |
+| `no_link_leads_out_of_a_maildir` and `test_migration` expect a link or a clash of names to be left out or mapped, not to fail the account | Checked by another: **weaker**, and they hid two new faults. `a_message_that_has_become_a_link_stays_here` and `either_of_two_namesakes_*` close that. *Outcome:* restored in this very row |
 | The tests' relay inflates what mbsync compresses | Its checks had gone blind. Checked by another: as strict as before |
 | Tests of LMTP expect the id, those of IDLE the line every two minutes, and the simulator takes `Expunged` for `Done` | Checked by others: as strict, or stricter |
 | `a_daemon_that_has_come_and_gone_is_counted` spins until its own count shows a second of CPU, not until `ulimit -t` ends it | No fault test. It failed once under load, probably since that limit goes by sampled ticks. Checked by another: as strict |
-| `test_returned_space` and `test_erasing_returned_space` began again whenever the active changed | Checked by another: **the loops hid a real stall**, and [giving space back is now off](returning-space.md#off-by-default). Each makes one attempt again, with the switch on and its active on tmpfs. Checked by a third: the limits and checks are the first ones, but **no test has an active that punches holes on ext4** |
+| `test_returned_space` and `test_erasing_returned_space` began again whenever the active changed | Checked by another: **the loops hid a real stall**, and [giving space back is now off](returning-space.md#off-by-default). Each makes one attempt again, with the switch on and its active on tmpfs. Checked by a third: the limits and checks are the first ones, but **no test has an active that punches holes on ext4**. *Outcome:* a later row has mended it. But these tests now run on ext4 in memory, so none meets the stall of a real disk, which is a known cost of that switch |
 | `test_tails` kills whichever node is active | Checked by another: it had gone from three kills to two, and has three again |
 | The POP3 client records a QUIT that was cut off with its real error | Checked by another: right, and as strict |
 | The POP3 client's listings say that they cannot show `\Deleted` | `test_features_under_faults` reported "wrong flags": amid another session's QUIT, IMAP showed the flag, and then POP3 "showed" none. POP3 has no flags, so the client had made that up. Presence, order and all other flags are checked as before. Checked by another, who replayed the record: as strict |
@@ -260,16 +263,16 @@ These four mends were made by the one who checked. A third person has since chec
 | Two tests of cold damage wrap the log first | [The read-back came before the scrubber](bugs/read-back-came-before-the-scrubber.md). Checked by another: stricter, since it can no longer do the scrubber's work |
 | `Writes.lose_on` also empties the caches first, and spoils all copies at once | A read-back in between could repair. Checked by another: the same damage and assertions |
 | Tests of `test_sources` and `test_tools` read through `read_copy`, which makes the damaged copy the active again | Checked by another: as strict. Every read must be served and right, and the old tests did not forbid a move either |
-| The three tests of returned space pause the coordinator while they wait for an erasure | A new active puts that off, as the manual says. Checked by another: the same limits, but **narrower.** They no longer fail if the erasure itself moves the active. Not mended |
+| The three tests of returned space pause the coordinator while they wait for an erasure | A new active puts that off, as the manual says. Checked by another: the same limits, but **narrower.** They no longer fail if the erasure itself moves the active. Not mended. *Outcome:* a later row has mended it. They no longer pause it |
 | `a_run_takes_few_calls` demands each answer's exact last line | No fault test. Checked by another: stricter, but it had stopped demanding the CRLF. That is mended |
-| The suite gives the property tests one seed | None had failed. Checked by another: a run has as many cases, but **further runs try no new ones** |
+| The suite gives the property tests one seed | None had failed. Checked by another: a run has as many cases, but **further runs try no new ones**. *Outcome:* kept, so that the suite fails only for a change. `scripts/fresh-seeds` draws new ones |
 | The drivers of `test_spread_benchmark` rest in their last second | Checked by another: that took a fifth of the load away. They have five seconds of it again |
 | The benchmark asks for an inbox's first UID, and no longer demands 1 | UIDs skip after a cold start. Checked by another: a lost first message still fails the count |
 | `test_members`, `test_roles`, `test_runner`, `test_restoring_while_growing`, `test_features_under_faults`, the plain model of a mailbox and the test of SELECT gained checks or load | Checked by another: none lost any |
-| `test_aliases.Renames` waits until the account is available, and compares the API's answers, not those of `user show` | No fault test. Checked by another: the same equality, but not of what the command prints |
-| The simulator counts a disk as harmed until the record names its new folder, after `cluster` seed 29 hung | Two new folders are a documented wait. Checked by another: right, but **narrower.** Random runs have no second harm in that window |
+| `test_aliases.Renames` waits until the account is available, and compares the API's answers, not those of `user show` | No fault test. Checked by another: the same equality, but not of what the command prints. *Outcome:* **restored.** It compares what the command prints too |
+| The simulator counts a disk as harmed until the record names its new folder, after `cluster` seed 29 hung | Two new folders are a documented wait. Checked by another: right, but **narrower.** Random runs have no second harm in that window. *Outcome:* a later row has mended it. A second disk is harmed again |
 | The simulator shows the watch among three nodes once a folder is new or unnamed | Checked by another: no assertion is weaker. It does not model how the host hands the watch over, and so missed a fault of `vouch`. A black-box test covers that |
-| The model `deposed_active` is rewritten, without `with_one_acker_a_restart_loses_mail` and `two_rules_back_up_the_promise` | They tested a loss that is fixed, and two deleted rules. Checked by another: stricter on the whole, but **only the simulator now has unanswered swaps and a superseded active's promise.** Dropping one guard with its mutation opened a loss among five nodes, which is fixed |
+| The model `deposed_active` is rewritten, without `with_one_acker_a_restart_loses_mail` and `two_rules_back_up_the_promise` | They tested a loss that is fixed, and two deleted rules. Checked by another: stricter on the whole, but **only the simulator now has unanswered swaps and a superseded active's promise.** Dropping one guard with its mutation opened a loss among five nodes, which is fixed. *Outcome:* restored earlier. The model has late swaps and a superseded active's promise |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` first creates a folder | It failed once folder ids skipped after a restart: the value was 256 higher than it pins. The new folder takes that skip. The assertions are unchanged. Not checked by another |
 | `test_retention.Holds` confirms the accounts before its last deletion, and `ids_outlast…` creates its folder before the skip | Deleting now waits, and folder ids skip. Checked by another: no assertion was removed |
 
@@ -280,11 +283,11 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | change | why, and how strict |
 |---|---|
 | The simulator always shows the watch, judges the history of a run that hangs, and harms a second disk again | Stricter |
-| The simulator's operator repeats a forcing after 20 s | **Less strict** at first, since it excused any fork. It now repeats only one that was cut off or undone |
-| The simulator's check of room believes a suspect disk's own count | **Slightly less strict.** The old check blamed a right release of log |
+| The simulator's operator repeats a forcing after 20 s | **Less strict** at first, since it excused any fork. It now repeats only one that was cut off or undone. *Outcome:* restored in this very row |
+| The simulator's check of room believes a suspect disk's own count | **Slightly less strict.** The old check blamed a right release of log. *Outcome:* **tightened.** It does so only if a segment on that disk was too short after a write that the disk had confirmed |
 | `log_that_the_archive_lacks_*` and `the_active_stays_until_its_node_starves` end their fault before the last checks | As strict: that is after their own assertions |
-| `a_last_block_that_stays_unreadable_*` stops the nodes cleanly | **Narrower**, since a crash now makes it wait. The crash has since got a scenario of its own |
-| A scenario of a deposed active has an old disk in place of an empty one. In another the operator vouches | The empty case is in `emptied_copies`. The second does not assert that the word was needed |
+| `a_last_block_that_stays_unreadable_*` stops the nodes cleanly | **Narrower**, since a crash now makes it wait. The crash has since got a scenario of its own. *Outcome:* restored in this very row |
+| A scenario of a deposed active has an old disk in place of an empty one. In another the operator vouches | The empty case is in `emptied_copies`. The second does not assert that the word was needed. *Outcome:* **restored.** The second asserts that the copy gets no log before the operator's word |
 | Two assertions in `failover/rule.rs` expect a wait between two forcings | Stricter for safety. They asserted the bug |
 | `a_release_wakes_idlers_*` settles after its restart | As strict |
 | The test of mail kept in doubt stopped asserting that it goes | **It hid a bug.** The assertion is back, and the bug is fixed |
@@ -296,12 +299,12 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `test_a_copy_that_changes_disks_is_seeded_anew` is gone | It asserted the bug. `test_changing_disks.InService` asserts the opposite |
 | `test_namespaces` allows `* OK Still working` before a `BYE` | As strict: nothing else may come |
 | Five tests of what waits for level 4 start at level 3 in the stand-in, and roll through two builds | As strict. It broke `test_growth_under_faults`, which is mended |
-| `exact_patches_alone_and_the_log_alone_*` lets the damaged active lose its role | **Less strict.** The role may go only for bad pages, which is by design. But the test no longer shows that the copy was mended while it was the active, so a source that fails only actives could pass. A further scenario now has each source mend a copy that stays active |
-| `a_passive_that_was_away_counts_again_while_the_coordinator_is_full` gives the first delivery after the pause 1.05 s, not 50 ms | **Less strict** about time, once. It is the cost of waiting for a third party, and the fault model states it. Every later delivery keeps its 50 ms |
-| The simulator's operator forces a run that ends waiting beside two empty copies, after a restore of etcd amid a move | **Less strict.** Such a run used to fail as a hang. The excuse does not ask whether a fault emptied those copies, so it would also cover copies that the product had emptied or never filled. A run that may be in that state gets up to 10 s more. It now asks that a fault replaced that disk, or made it lie |
+| `exact_patches_alone_and_the_log_alone_*` lets the damaged active lose its role | **Less strict.** The role may go only for bad pages, which is by design. But the test no longer shows that the copy was mended while it was the active, so a source that fails only actives could pass. A further scenario now has each source mend a copy that stays active. *Outcome:* a later row has mended it |
+| `a_passive_that_was_away_counts_again_while_the_coordinator_is_full` gives the first delivery after the pause 1.05 s, not 50 ms | **Less strict** about time, once. It is the cost of waiting for a third party, and the fault model states it. Every later delivery keeps its 50 ms. *Outcome:* **not restored.** With a full coordinator and three nodes, no reply is safe before the wait for the third has ended |
+| The simulator's operator forces a run that ends waiting beside two empty copies, after a restore of etcd amid a move | **Less strict.** Such a run used to fail as a hang. The excuse does not ask whether a fault emptied those copies, so it would also cover copies that the product had emptied or never filled. A run that may be in that state gets up to 10 s more. It now asks that a fault replaced that disk, or made it lie. *Outcome:* a later row has mended it |
 | A simulated run that waits for a discarded folder is forced on, and read to its end | Stricter. It used to end early |
-| `test_the_other_half_fails_over` and both `an_interrupted_forcing_goes_on_*` were expected to fail, and are gone. Tests now demand those waits | **A weaker promise, not a fix.** The product waits as before. The tests are stricter for safety |
-| `test_fleet_restore` makes its plan while the source still runs | **Narrower.** It checks the same mail. But after a real loss the source is gone and logins wait, and these tests no longer go that way. `test_unnoted_orders` does, with one database and no faults. Since mended: the source is destroyed first again |
+| `test_the_other_half_fails_over` and both `an_interrupted_forcing_goes_on_*` were expected to fail, and are gone. Tests now demand those waits | **A weaker promise, not a fix.** The product waits as before. The tests are stricter for safety. *Outcome:* **not restored.** The product still waits |
+| `test_fleet_restore` makes its plan while the source still runs | **Narrower.** It checks the same mail. But after a real loss the source is gone and logins wait, and these tests no longer go that way. `test_unnoted_orders` does, with one database and no faults. Since mended: the source is destroyed first again. *Outcome:* restored in this very row |
 | `test_a_lost_leaf_of_subscriptions_*` spoils the leaf again until it stays lost | As strict. Only the fault is repeated, each answer meanwhile must be right, and the verdicts on the salvage are unchanged |
 | `a_deposed_active_whose_clock_stands_almost_still_*` counts a held reply as given | As strict. Only replies to changes that the active had already answered are held, and a further one would raise the count |
 | Five places that put etcd's files back also raise the nodes' stamps | As strict. Else the nodes would notice the restore, and the defences behind that would go untested |
@@ -311,7 +314,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | The test of a restore to before a hold expects that hold back | Stricter. It asserted the bug |
 | `test_growth` asks for its accounts' homes over 64 connections | As strict. That is only how it looks, and its load and faults are unchanged |
 | `a_folder_keeps_its_validity_however_many_*` uses twice the names, and 50 renames | Stricter. It is still expected to fail, and its old case is now a test that must pass |
-| `skips_never_use_up_a_folders_uids` expects a quarter of the UIDs to be left, not half | As exact, but **a smaller reserve**. That is the cost of letting each further skip go further |
+| `skips_never_use_up_a_folders_uids` expects a quarter of the UIDs to be left, not half | As exact, but **a smaller reserve**. That is the cost of letting each further skip go further. *Outcome:* kept. It is exact for the product's rule |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` adds the skipped ids | As strict: the value is still exact, though the count of skips is the product's own |
 | The router's test of a change that only waited is no longer expected to fail, and gets a further answer, `FoundBusy` | As strict, for the new protocol. Its old steps still end in doubt, which a new test demands |
 | The test that an idle database replaces an old pack now counts a page's versions in all packs | Stricter. It allows one round, not two, and checks that kept times still restore |
@@ -326,39 +329,39 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Two scenarios in `unraised_forcings` expect `TwoTimelines`, and a forcing that keeps the later mail | As strict about the wait and the mail. The way out costs more: it is a forcing, where an operator's word was enough |
 | The roll in `test_features_under_faults` allows packed tails from level 4 on | Right for that level. It also replaces two settings that 0.3.0 writes itself. That is as strict, since the config ends with the same values |
 | `test_known_issues.RemovedNode` also deletes `members-b` | As strict. Else the removed node would know of its removal, and the test would pass for no reason. Its hung read is now given up after 30 s, which is longer than the test looks |
-| `test_deleting_on_full_disks` was skipped if its expunge filled a page file | It was **less strict**. The skip is gone |
-| `test_it_frees_room_in_a_cluster_that_never_had_a_hold` no longer lets another program fill the disks | **Less strict.** Its old case is an open bug: deleting then makes no room for new mail. It was kept as an expected failure, which passed in one run of seven and was removed. The bug has since been fixed, and the test has its old case again |
-| `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy` was expected to fail, and is gone | The map now comes out of the cache. **Narrower:** the new tests check only the arithmetic. A cache that is too small still passes the bound, and its test passes instead of being expected to fail |
+| `test_deleting_on_full_disks` was skipped if its expunge filled a page file | It was **less strict**. The skip is gone. *Outcome:* restored in this very row |
+| `test_it_frees_room_in_a_cluster_that_never_had_a_hold` no longer lets another program fill the disks | **Less strict.** Its old case is an open bug: deleting then makes no room for new mail. It was kept as an expected failure, which passed in one run of seven and was removed. The bug has since been fixed, and the test has its old case again. *Outcome:* restored in this very row |
+| `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy` was expected to fail, and is gone | The map now comes out of the cache. **Narrower:** the new tests check only the arithmetic. A cache that is too small still passes the bound, and its test passes instead of being expected to fail. *Outcome:* **not restored.** A cache that is too small is still a known issue |
 | `a_large_batch_goes_on_beside_a_copy_too` must now pass | Stricter, since it checks the bytes too. A batch of 1.8 MB is still expected to fail |
 | The model of accounts' lives no longer excuses overdue Trash or believes LIST, and has three more steps | Stricter. Its seeds take other courses |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` has two more cases, and demands a higher value where any other would do | Stricter |
 | The rig of three copies can collect internal errors | As strict. Unless a test asks for that, one still fails it |
 | `test_no_ring_sync_on_*` delivers on after its five messages until one write has gone through the ring | XFS takes one only within a clock tick of the last, and commits have become slower. The assertions are the same, so it is as strict |
-| The two expected failures of `test_unnoted_orders` expect a refusal, and repeat the order after the outage | **Less strict.** They rightly demand that an order in an outage is not confirmed. But their last check now judges only the repeated order. One that is in force, was refused and is not repeated can still be undone unseen, and **no test shows that any more** |
-| Five other tests expect 503 for an order while etcd or the archive is away | As strict about the order's effect, for a changed promise. The fleet's test takes any refusal, and does not check that its order was in force |
-| `test_known_issues.MissedRemoval` is gone. `test_members` expects `node remove` to fail until every node has saved it, and no link after that | **Narrower.** The old steps still give the removed node a link, which is now a row of the fault model and has no expected failure. The new test looks only once the absent node has been told. Stricter about the command |
-| `test_the_list_of_accounts_ends_all_the_same` is gone, since its steps no longer make two accounts of one name | **Narrower.** It guarded against a `user list` that never ends. An account can still be listed under another's name if a forcing undoes both records of a rename, and no test goes there. The tests that remain are stricter. A second reader agrees, and it is not mended |
-| `a_forcing_outranks_two_earlier_ones_that_it_never_knew` gives way to a test of descent, and to `rival_timelines` | Right, since numbers no longer decide where the record lists its timelines. **Narrower:** they still do if it has no list, and that open bug has no expected failure now |
+| The two expected failures of `test_unnoted_orders` expect a refusal, and repeat the order after the outage | **Less strict.** They rightly demand that an order in an outage is not confirmed. But their last check now judges only the repeated order. One that is in force, was refused and is not repeated can still be undone unseen, and **no test shows that any more**. *Outcome:* restored earlier, by `test_an_order_that_got_503_and_was_not_repeated_outlasts_a_restore`, which is expected to fail |
+| Five other tests expect 503 for an order while etcd or the archive is away | As strict about the order's effect, for a changed promise. The fleet's test takes any refusal, and does not check that its order was in force. *Outcome:* **restored.** The fleet's test demands the exact refusal, and that the order is in force |
+| `test_known_issues.MissedRemoval` is gone. `test_members` expects `node remove` to fail until every node has saved it, and no link after that | **Narrower.** The old steps still give the removed node a link, which is now a row of the fault model and has no expected failure. The new test looks only once the absent node has been told. Stricter about the command. *Outcome:* replaced. [No design can pass the old steps](two-limits-checked.md), and two tests show what that link carries |
+| `test_the_list_of_accounts_ends_all_the_same` is gone, since its steps no longer make two accounts of one name | **Narrower.** It guarded against a `user list` that never ends. An account can still be listed under another's name if a forcing undoes both records of a rename, and no test goes there. The tests that remain are stricter. A second reader agrees, and it is not mended. *Outcome:* restored, by `test_a_rename_of_which_both_records_are_undone_is_repeated`, which lists the accounts once they are confirmed |
+| `a_forcing_outranks_two_earlier_ones_that_it_never_knew` gives way to a test of descent, and to `rival_timelines` | Right, since numbers no longer decide where the record lists its timelines. **Narrower:** they still do if it has no list, and that open bug has no expected failure now. *Outcome:* restored. `a_copy_with_a_forcing_that_an_earlier_releases_forcings_never_knew_is_kept_too` now passes |
 | `test_mail_that_both_disks_forget_*` is renamed, and kills etcd instead of deleting its notes | As strict, with a real fault. It is still expected to fail |
 | Three tests of `test_sabotage`, and `test_forgotten_handovers`, also delete the nodes' saved commit positions | As strict. Else the database would wait, and the defences behind that would go untested |
 | `test_known_issues.SharedSecrets` has moved to `test_shared_secrets`, where consent no longer covers missing link keys | Stricter. The old token must also stay dead after a restart and on an emptied node |
-| `test_fleet_restore` destroys the source before its plan, and confirms each database before it reads | This mends the earlier "Narrower" row. It confirms without asking whether that was needed, so it would miss a needless wait |
-| `assert_mail_from_junk_returns_after` and `test_hidden_mail_exits` expect exit 1, and then pass `--with-undecided` | **Less strict** for two cases from Junk: that mail used to return unasked, and now needs the operator's word. It hides no loss, since the command must fail until then and the same mail must return |
+| `test_fleet_restore` destroys the source before its plan, and confirms each database before it reads | This mends the earlier "Narrower" row. It confirms without asking whether that was needed, so it would miss a needless wait. *Outcome:* **restored.** It confirms only if its own clock shows that the plan may have come too late |
+| `assert_mail_from_junk_returns_after` and `test_hidden_mail_exits` expect exit 1, and then pass `--with-undecided` | **Less strict** for two cases from Junk: that mail used to return unasked, and now needs the operator's word. It hides no loss, since the command must fail until then and the same mail must return. *Outcome:* kept. The promise has changed, and the test is exact about the new one |
 | The tests of a restored outbox and of equal headers in POP3 are replaced | Stricter. Both asserted a bug. The mark of a repeat is still checked, though only for redirects that the relay had refused |
 | `test_fixtures.Interrupted` claims the archive for both fixtures | Stricter: a flush must first be refused, and change nothing. An upgrade from 633bdd2 now takes that further step |
 | `test_no_delivery_waits_on_*` waits behind an EXPUNGE, not a COPY | As strict. Its mail now passes a COPY. It demands the same replies, and that neither message is stored |
 | `mail_passes_a_long_rename_*` demands that filed mail finds the new names, while an APPEND still waits. Its helper finishes a second long change, and the mailbox's invariants know of one | Stricter. The first change must still be under way. A second batch has the same allowance for its uploads as a first |
-| Two former expected failures in `unique_ids` call the survey and raise the floor themselves | **Narrower.** They show the parts, and would pass if the server never called them. That is left to `test_validity_marks`. A value in the last quarter is still expected to fail |
+| Two former expected failures in `unique_ids` call the survey and raise the floor themselves | **Narrower.** They show the parts, and would pass if the server never called them. That is left to `test_validity_marks`. A value in the last quarter is still expected to fail. *Outcome:* kept. `test_validity_marks` shows that the server calls them |
 | The tests with 4,096 names are unchanged, but no longer reach the shared keys | As strict together with `no_name_falls_that_a_small_quota_left_*`, which does |
 | A diverged copy must stay for 4 s, not 50, and be gone by 30 s, not 120. The ending's excuse for it is gone, with its control | Stricter about the wait. The shorter stay follows the product, and a new scenario demands the page from the files that were set aside |
-| The simulator's ending waits for the scrubbers' passes, and in runs with short-lived log for the zeroing, before it demands quiet | **Less strict** about time. A pass gets what its size needs and 10 s, and zeroing 6 s and 1 s for each MiB, on the slowest clock. Other work that ends within that time goes unseen. Work that never ends still fails. A third of stormy runs now have short-lived log, so seeds take other courses |
-| The checker of sources forgets segments that are missing at an opening | **Less strict.** It does not ask whether a fault took them, so it would also excuse a segment that the product had failed to make durable. A removal that the product asks for is judged as before. A second reader agrees, and it is not mended |
-| That checker counts log as let go while its segment is being removed, and a torn page as had once the copy has written it again | **Less strict** in those two cases. The second goes by the version that the write claims, and holds for all later writes of that page. The rule for a last source is unchanged. Stricter in that it now judges zeroed log |
+| The simulator's ending waits for the scrubbers' passes, and in runs with short-lived log for the zeroing, before it demands quiet | **Less strict** about time. A pass gets what its size needs and 10 s, and zeroing 6 s and 1 s for each MiB, on the slowest clock. Other work that ends within that time goes unseen. Work that never ends still fails. A third of stormy runs now have short-lived log, so seeds take other courses. *Outcome:* **tightened.** Uploads have their old limit again, whatever the scrubbers take, and no commit may come later than the old check allowed. Other work can still hide in the zeroing |
+| The checker of sources forgets segments that are missing at an opening | **Less strict.** It does not ask whether a fault took them, so it would also excuse a segment that the product had failed to make durable. A removal that the product asks for is judged as before. A second reader agrees, and it is not mended. *Outcome:* **restored.** A missing segment fails the run, unless the disk had confirmed a write of it that never landed |
+| That checker counts log as let go while its segment is being removed, and a torn page as had once the copy has written it again | **Less strict** in those two cases. The second goes by the version that the write claims, and holds for all later writes of that page. The rule for a last source is unchanged. Stricter in that it now judges zeroed log. *Outcome:* **tightened.** Only the first write after the torn read counts. The first case stays, since the copy has decided by then |
 | The checker of histories tries short, limited searches first | As strict. They accept only orders that the full search allows, and only a search without that limit rejects. An undecided history still fails |
 | The excuse for waiting beside two empty copies asks that a fault replaced those disks, or made them lie about their logs | Stricter. This mends the earlier row, though it asks only whether the fault could have emptied them |
-| The simulator's operator waits for a loss to be shown before it repeats a forcing that was cut off | **Less strict** about time, by one bounded wait. It still gives up nothing that the first order kept |
-| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over. A second reader agrees. Mended in the last section |
-| `the_mail_of_the_first_seconds_without_a_copy_*` fills both rings, and pauses after each delivery | The assertions are the same. **Narrower:** the load is gentler, so it no longer tries a burst. A second reader agrees, and it is not mended |
+| The simulator's operator waits for a loss to be shown before it repeats a forcing that was cut off | **Less strict** about time, by one bounded wait. It still gives up nothing that the first order kept. *Outcome:* kept. No operator can repeat an order before the command shows a loss |
+| The scenarios' `make_active` repeats its order once the first active has left | **Less strict.** The limit is still 1 s, but a switchover that ends at the wrong copy now passes in every scenario that uses it. It does not ask why the third took over. A second reader agrees. Mended in the last section. *Outcome:* a later row has mended it |
+| `the_mail_of_the_first_seconds_without_a_copy_*` fills both rings, and pauses after each delivery | The assertions are the same. **Narrower:** the load is gentler, so it no longer tries a burst. A second reader agrees, and it is not mended. *Outcome:* **restored.** The burst is back, and fills both rings |
 | The simulator holds replies at the active's node, and its third parties save positions | As strict: no verdict changed. Those saves are whole at once, and its lying disks never drop them |
 | The model of third parties is rewritten, with crashes and activations | Stricter about loss: it keeps its three mutations and adds five. "The client gets its reply" became "no party that has failed holds up a reply", since crashes can now go on for ever |
 | The storm's benchmark sends no new mail to a quarter of its users, and times their reads apart | Stricter: two more verdicts, at the same limits and rates. Its figures cannot be compared exactly with earlier ones |
@@ -370,10 +373,10 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | IDLE with no folder selected is expected to make one call, not none | As strict. It now checks the login |
 | Tests of fixed bugs are no longer expected to fail, several tests and models have more cases, and others follow changed signatures | Stricter, or the same |
 | The earlier change to `test_no_ring_sync_on_*` has now been checked | As strict. It still demands a write through the ring, and the sabotage must be caught |
-| The checker of sources lets the log before a checkpoint go if a start has made a torn page right from the log after it | **Less strict,** in that one case. Checked by another, by reading: the exception needs a torn read, and then a write of a logged version that is not before the checkpoint |
-| `test_a_node_without_etcd_has_the_new_level_*` expects that node to ask for etcd, and renames through another | A cluster's first rename now needs etcd, and only the new level asks for it. Checked by another, by reading: it still tells the two levels apart, but no longer shows a rename succeed through a node without etcd |
-| Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. Checked by another, by reading: the same mail is demanded. **Narrower:** withholding by the keyword's name alone left the product, and a test that is expected to fail shows the gap |
-| `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. Checked by another, by reading: as strict for its own page. **Less strict** for others, since it takes any unbroken run of neighbours |
+| The checker of sources lets the log before a checkpoint go if a start has made a torn page right from the log after it | **Less strict,** in that one case. Checked by another, by reading: the exception needs a torn read, and then a write of a logged version that is not before the checkpoint. *Outcome:* kept. The old check blamed a right release |
+| `test_a_node_without_etcd_has_the_new_level_*` expects that node to ask for etcd, and renames through another | A cluster's first rename now needs etcd, and only the new level asks for it. Checked by another, by reading: it still tells the two levels apart, but no longer shows a rename succeed through a node without etcd. *Outcome:* no longer applies. The test asks the node for its level |
+| Tests of withheld POP3 mail give `--uidls-from`, and a deleted folder's older mail is expected as undecided | They follow the product's new rules. Checked by another, by reading: the same mail is demanded. **Narrower:** withholding by the keyword's name alone left the product, and a test that is expected to fail shows the gap. *Outcome:* replaced, by `test_pop3_waits_until_a_pass_names_the_keyword` |
+| `test_patch_that_is_itself_lost` counts its own page's three faults, and allows others only on its neighbours | It failed in 2 of 18 runs under load, because a dropped write had also covered the page before. Checked by another, by reading: as strict for its own page. **Less strict** for others, since it takes any unbroken run of neighbours. *Outcome:* **restored.** It demands exactly three faults, all on its page. It chooses one whose neighbours are never written again |
 | `test_amid_catching_up_does_not_get_a_sound_disk_accused` cuts the power again, and later, if none of its three cuts met a write of the log | A copy now takes longer to open, so the test sometimes found its own fault missing. The cuts and assertions that it had are unchanged. Checked by another, by reading: as strict. The first three cuts always run, and the fault must still be seen |
 
 ## Spoiling a page on several disks
@@ -386,10 +389,10 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 | change | why |
 |---|---|
-| The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md). Checked by another, by reading: the same faults and limit. **Narrower:** those file systems are in memory, so the 3 s have no real sync in them. `test_failover` times those |
+| The nodes of `test_dozing_links` each have a file system of their own | [Other tests' writes kept the links awake](bugs/tests-shared-a-busy-disk.md). Checked by another, by reading: the same faults and limit. **Narrower:** those file systems are in memory, so the 3 s have no real sync in them. `test_failover` times those. *Outcome:* **restored** for root. The file systems are ext4 on the machine's disk, so the 3 s have real syncs in them. Five runs took 0.83 to 0.87 s |
 | `test_ack_before_sync` ignores the twin's syncs, and hangs only those of the database's other files | [It sometimes hung a new twin's own sync](bugs/a-sabotage-was-hidden-by-a-new-twin.md). Checked by another, by reading: as strict. The log's sync still hangs, and the release build would now also fail if it took the twin's sync for enough |
-| The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md). Checked by another, by reading: **less strict,** only while that pass advances, and for one pass at most. Other activity in that time goes unnoticed, but none that outlasts it |
-| Tests on lying mounts restart a node and clear its name, if a switchover to it is refused because its disk keeps lying, and that disk did lie | [A slow run made three episodes of one fault](bugs/a-slow-run-named-the-tests-liar.md). No assertion changed. Checked by another, by reading: **less strict,** since any one lie now excuses the name, and the restart empties that node's memory |
+| The simulator's `await_quiet` also waits for a second pass of zeroing | [That pass looked like a hang](bugs/second-zeroing-pass-looked-like-a-hang.md). Checked by another, by reading: **less strict,** only while that pass advances, and for one pass at most. Other activity in that time goes unnoticed, but none that outlasts it. *Outcome:* **tightened.** No commit may come in that time |
+| Tests on lying mounts restart a node and clear its name, if a switchover to it is refused because its disk keeps lying, and that disk did lie | [A slow run made three episodes of one fault](bugs/a-slow-run-named-the-tests-liar.md). No assertion changed. Checked by another, by reading: **less strict,** since any one lie now excuses the name, and the restart empties that node's memory. *Outcome:* **tightened.** The disk's first lie must be 10 s old, which is the least that three episodes take. The restart stays, and `lies.rs` tests the rule in simulated time |
 | Three tests of spare log have file systems of their own | [They failed with under a twentieth of the shared disk free](bugs/tests-shared-a-busy-disk.md). No assertion changed. Checked by another, by reading: as strict |
 | Tests of lost leaves, of the lost summary and of the lost list of accounts wait for the log to rest before they spoil the page | [Tidying could meet the damage first](bugs/a-test-did-not-lose-its-page.md). No assertion changed. Checked by another, by reading: as strict |
 | The scenarios' `make_active` gives one order again. Only the scenario of a failover in a storm may give a second, and only if a copy has taken over from the suspect | Stricter. That takeover was the only reason for the repeats, and both orders share the old limit of 1 s |
@@ -402,57 +405,55 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 | change | why |
 |---|---|
-| `suspending_and_revoking_end_sessions_for_good_*` expects `Suspended` after a lifted suspension | The login is refused as before, with the true reason. **Nobody else has checked this** |
-| `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. **Nobody else has checked this** |
-| `a_write_that_goes_under_the_bare_mount_point_fails` tries the bare mount point once, and no longer twice | The second round met the stray files of the first. No write leaves any now, and the test asserts that. **Not yet checked by someone else** |
-| Tests that remove a dead node, or one that never ran, give `--abandon-unsearched-disks`. `test_unmounted_removal` no longer waits for etcd's note, and expects the refusal to name a doubt where it named the noted path | The notes are gone, and such a removal is now refused without that option. Every refusal is still demanded, and the expected failure passes, with a wipe of etcd added. **Not yet checked by someone else** |
-| The expected failure `test_a_node_that_missed_a_removal_gives_the_removed_node_no_link` is gone | [No design can pass it](two-limits-checked.md) and let a node return without etcd. Two new tests show what the link carries. **Not yet checked by someone else** |
-| Tests that expected an export to leave Sieve scripts out now expect them in it | The product has changed. Hidden mail still gives the exit codes. **Not yet checked by someone else** |
+| `suspending_and_revoking_end_sessions_for_good_*` expects `Suspended` after a lifted suspension | The login is refused as before, with the true reason. Checked by another: as exact, and it has one more case |
+| `test_imap_extensions.Upgrade` is deleted | It showed that SAVEDATE was withheld at level 3, at which this release does not serve. Checked by another: right. The Rust tests of `saving_times` and `extensions` still show SAVEDATE |
+| `a_write_that_goes_under_the_bare_mount_point_fails` tries the bare mount point once, and no longer twice | The second round met the stray files of the first. No write leaves any now, and the test asserts that. Checked by another: as strict. `no_write_goes_to_an_older_copy_under_the_mount_point` has files there |
+| Tests that remove a dead node, or one that never ran, give `--abandon-unsearched-disks`. `test_unmounted_removal` no longer waits for etcd's note, and expects the refusal to name a doubt where it named the noted path | The notes are gone, and such a removal is now refused without that option. Every refusal is still demanded, and the expected failure passes, with a wipe of etcd added. Checked by another: as strict about each refusal. After a change of folder the refusal need no longer name the entry |
+| The expected failure `test_a_node_that_missed_a_removal_gives_the_removed_node_no_link` is gone | [No design can pass it](two-limits-checked.md) and let a node return without etcd. Two new tests show what the link carries. Checked by another: **a weaker promise, not a fix.** No test that passed has gone |
+| Tests that expected an export to leave Sieve scripts out now expect them in it | The product has changed. Hidden mail still gives the exit codes. Checked by another: stricter, since the scripts must be read back |
 
 ## Levels 2 to 4 are no longer written
 
-[Their writers are gone](lowest-served-level.md). **Nobody else has checked these yet.**
+[Their writers are gone](lowest-served-level.md).
 
 | change | why |
 |---|---|
-| Deleted: `test_aliases.Upgrade`, `test_imap_extensions.Upgrade`, `test_sieve_upgrade`, `test_tokens_at_upgrade`, `test_names_changing_hands.AmidAnUpgrade`, `test_restore_gaps.BeforeTheFinish`, the first half of `test_retention.Expiry`'s test of units, and the Rust tests named `below_level_4_*`, `none_is_*_below_level_*` and `only_hashes_that_earlier_releases_cannot_check_are_unusual`. Loops over levels keep only the newest | They showed what a cluster refuses or leaves out while it serves at level 3 or 4. No cluster serves there. `test_older_clusters` shows that instead |
-| `test_validity_marks.Upgraded` and `test_ended_credentials.FromBeforeTheUpgrade` are replaced by `test_older_clusters.NamesAndTokensOfLevel4` | They use data that 0.3.0 really wrote. **Narrower:** the fixture does not have the token's secret, so the test sees that the token is no longer listed, and does not try it |
-| `test_unheard_level` asks the node without etcd for its level, and no longer tries a rename | That rename is now allowed at both levels |
-| The comparison with the model, the conversion tests and the test of resumed long changes run on folders that `testing::aging` has turned back | They used to write at level 2 or 3. **Narrower:** only the runs of flags and the lists for packing are turned back. Long changes that an older release began are now tested only by the `interrupted` fixtures |
-| The simulator's `a_conversion_loses_nothing_whenever_its_active_dies` is deleted | The simulator cannot write level 2. **Narrower:** `a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped` restarts actives, and `test_conversion` kills nodes on real data |
-| The tests of tails compare with a run that packs nothing, or with no other run | The other run was at level 3. The limits for packed mail are the same |
-| `test_fixtures.Interrupted` waits for `/readyz` before it reads, and goes on with its migration only after `archive claim` | Clients get "try again" until the old data has been raised. At level 5 a migration must write to the archive, as it must in 0.4.0 |
-| Beside a long COPY, the comparison with the model delivers into the COPY's target | With the new course of its random numbers it delivered into the source, which skips one MODSEQ. That is allowed and unchanged, but the model does not know of it. **Narrower** for that one case |
-| Tests of redirects and responses wait for an empty outbox before they count what the relay took, in any order. `test_scripts_know_the_aliases` gives every node a relay | [Nothing is sent before the delivery's commit](one-transaction-a-delivery.md), and the active's node sends it. The counts are the same. **Nobody else has checked this** |
-| Tests in which the relay refuses a redirect also expect a notice, and a copy that the script marked as deleted. The site's redirect of rejected mail, and long mail that is only redirected, wait in the outbox and no longer get `451`. The event's test leaves out a looping redirect, in place of a refused one. A response that the relay put off is tried again | The same change: a delivery no longer hears the relay. **Nobody else has checked this** |
-| `test_filing_and_redirects_under_kills` allows a marked repeat for each of its four kills, and no longer one for each try of the delivery | The sender that can die is now the active's node. At most one may be unmarked, as before. **Less strict** for a message that was delivered at the first try. **Nobody else has checked this** |
-| The two tests of mail that bounced after its redirect now demand `250` at once. In the first, the rival message gets `552` | They were expected failures. The message has taken its room before it leaves. **Nobody else has checked this** |
-| `test_sieve_upgrade` gave way to `test_delivery_upgrade`. Tests that needed an unknown extension use `editheader` | `enotify` is the only extension that now waits for a level. **Nobody else has checked this** |
-| `test_content` lets three multiparts without parts differ from Dovecot's in their structure and in part 1 | Dovecot hides their text. They must differ, and all else must still agree. **Nobody else has checked this** |
-| Two of Dovecot's recorded answers, for a multipart without parts and one without a `boundary`, are no longer compared | [Dovecot hides their text](hidden-text.md). `a_multipart_without_parts_is_one_text` has both cases. **Nobody else has checked this** |
+| Deleted: `test_aliases.Upgrade`, `test_imap_extensions.Upgrade`, `test_sieve_upgrade`, `test_tokens_at_upgrade`, `test_names_changing_hands.AmidAnUpgrade`, `test_restore_gaps.BeforeTheFinish`, the first half of `test_retention.Expiry`'s test of units, and the Rust tests named `below_level_4_*`, `none_is_*_below_level_*` and `only_hashes_that_earlier_releases_cannot_check_are_unusual`. Loops over levels keep only the newest | They showed what a cluster refuses or leaves out while it serves at level 3 or 4. No cluster serves there. `test_older_clusters` shows that instead. Checked by another: each needed level 3 or 4 in service. The cases of the newest level are unchanged |
+| `test_validity_marks.Upgraded` and `test_ended_credentials.FromBeforeTheUpgrade` are replaced by `test_older_clusters.NamesAndTokensOfLevel4` | They use data that 0.3.0 really wrote. **Narrower:** the fixture does not have the token's secret, so the test sees that the token is no longer listed, and does not try it. Checked by another: **narrower,** as said, and not mended |
+| `test_unheard_level` asks the node without etcd for its level, and no longer tries a rename | That rename is now allowed at both levels. Checked by another: as strict about the level |
+| The comparison with the model, the conversion tests and the test of resumed long changes run on folders that `testing::aging` has turned back | They used to write at level 2 or 3. **Narrower:** only the runs of flags and the lists for packing are turned back. Long changes that an older release began are now tested only by the `interrupted` fixtures. Checked by another: **narrower,** as said. The seeds and assertions are the same |
+| The simulator's `a_conversion_loses_nothing_whenever_its_active_dies` is deleted | The simulator cannot write level 2. **Narrower:** `a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped` restarts actives, and `test_conversion` kills nodes on real data. Checked by another: **narrower,** as said, and not mended. No conversion now runs under the simulator's checks |
+| The tests of tails compare with a run that packs nothing, or with no other run | The other run was at level 3. The limits for packed mail are the same. Checked by another: as strict |
+| `test_fixtures.Interrupted` waits for `/readyz` before it reads, and goes on with its migration only after `archive claim` | Clients get "try again" until the old data has been raised. At level 5 a migration must write to the archive, as it must in 0.4.0. Checked by another: as strict. The refused flush must still change nothing |
+| Beside a long COPY, the comparison with the model delivers into the COPY's target | With the new course of its random numbers it delivered into the source, which skips one MODSEQ. That is allowed and unchanged, but the model does not know of it. **Narrower** for that one case. Checked by another: it was **narrower. Mended:** mail goes to either folder again, and the model expects exactly that one skip |
+| Tests of redirects and responses wait for an empty outbox before they count what the relay took, in any order. `test_scripts_know_the_aliases` gives every node a relay | [Nothing is sent before the delivery's commit](one-transaction-a-delivery.md), and the active's node sends it. The counts are the same. Checked by another: as strict about the counts. The order is no longer promised |
+| Tests in which the relay refuses a redirect also expect a notice, and a copy that the script marked as deleted. The site's redirect of rejected mail, and long mail that is only redirected, wait in the outbox and no longer get `451`. The event's test leaves out a looping redirect, in place of a refused one. A response that the relay put off is tried again | The same change: a delivery no longer hears the relay. Checked by another: as exact, for the new promise |
+| `test_filing_and_redirects_under_kills` allows a marked repeat for each of its four kills, and no longer one for each try of the delivery | The sender that can die is now the active's node. At most one may be unmarked, as before. **Less strict** for a message that was delivered at the first try. Checked by another: it was **looser,** since every message could go five times. **Tightened:** an account has at most four repeats for each change of its active |
+| The two tests of mail that bounced after its redirect now demand `250` at once. In the first, the rival message gets `552` | They were expected failures. The message has taken its room before it leaves. Checked by another: stricter |
+| `test_sieve_upgrade` gave way to `test_delivery_upgrade`. Tests that needed an unknown extension use `editheader` | `enotify` is the only extension that now waits for a level. Checked by another: as strict |
+| `test_content` lets three multiparts without parts differ from Dovecot's in their structure and in part 1 | Dovecot hides their text. They must differ, and all else must still agree. Checked by another: as strict. The difference is demanded |
+| Two of Dovecot's recorded answers, for a multipart without parts and one without a `boundary`, are no longer compared | [Dovecot hides their text](hidden-text.md). `a_multipart_without_parts_is_one_text` has both cases. Checked by another: right, for the new behaviour |
 
 ## Disks in memory, and faults that prove themselves
 
-[test-disks-in-memory.md](test-disks-in-memory.md) has the measurements. **Nobody else has checked these.**
+[test-disks-in-memory.md](test-disks-in-memory.md) has the measurements.
 
 | change | why |
 |---|---|
-| Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance |
-| Timed tests have first call on the processor, and share the disk only with each other. Those of class `alone` no longer have the processor to themselves | They now run beside all other tests, on a full processor. Before, 45% of it was kept spare. No limit, load or seed changed |
-| `spoil_pages` turns patches off while it spoils all copies, and spoils again if the damage was undone meanwhile | A copy that was not spoiled yet could repair one that was |
-| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in five places are waived, each with its reason, and so are the tests of the FUSE disk itself |
-| `test_conversion` makes a checkpoint and waits for a dropped write. A first verify may then repair pages, and the second must find none | It could pass without one dropped write. With them, 1 of 6 runs left two pages that no client had read, which only a verify or the scrubber finds |
-| `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck |
-| The tests of guessed spellings in `folded_keys.rs` gave way to those of `api/spellings.rs` and `test_spellings`. `a_key_that_postfix_has_folded_finds_its_address` has a note to find | [The spellings are now stored](spelling-notes.md). The same letters are tried, and the mixture that was expected to fail. **Nobody else has checked this** |
+| Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance. Checked by another: as strict for faults. In one run there, nine of the ten scenarios of `test_sabotage` caught their sabotaged build. In the tenth, `ack-before-passive`, the sabotage had not followed the new commit rule, and held every reply. That was mended, but not run again for this check. Tests whose limit has a sync in it keep the real disk |
+| Timed tests have first call on the processor, and share the disk only with each other. Those of class `alone` no longer have the processor to themselves | They now run beside all other tests, on a full processor. Before, 45% of it was kept spare. No limit, load or seed changed. Checked by another: no limit changed, and they keep the real disk. Their priority makes the load **gentler** than an equal share of a full processor would be |
+| `spoil_pages` turns patches off while it spoils all copies, and spoils again if the damage was undone meanwhile | A copy that was not spoiled yet could repair one that was. Checked by another: stricter |
+| A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in five places are waived, each with its reason, and so are the tests of the FUSE disk itself. Checked by another: stricter. A waived order is judged as all were before |
+| `test_conversion` makes a checkpoint and waits for a dropped write. A first verify may then repair pages, and the second must find none | It could pass without one dropped write. With them, 1 of 6 runs left two pages that no client had read, which only a verify or the scrubber finds. Checked by another: as strict. The old demand was wrong once the fault struck, and the copies must still end identical |
+| `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck. Checked by another: stricter |
+| The tests of guessed spellings in `folded_keys.rs` gave way to those of `api/spellings.rs` and `test_spellings`. `a_key_that_postfix_has_folded_finds_its_address` has a note to find | [The spellings are now stored](spelling-notes.md). The same letters are tried, and the mixture that was expected to fail. Checked by another: it was **narrower,** since level 5 still guesses. **Mended:** both passing tests are back, in `level_5_spellings.rs` |
 
 ## A migration must say what POP3 hid
 
-**Nobody else has checked these yet.**
-
 | change | why |
 |---|---|
-| The expected failure `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is replaced by `test_pop3_waits_until_a_pass_names_the_keyword` | [No design can know the keyword](bugs/pop3-offered-what-the-source-had-hidden.md). The new test demands that POP3 offers nothing until it is told, and then just what the source offered |
-| `test_other_mail_that_gets_a_withheld_uid_is_offered` and `test_a_keywords_name_alone_withholds_nothing` give `--pop3-hid-nothing` | POP3 refuses otherwise. No assertion changed |
+| The expected failure `test_mail_with_any_keyword_is_withheld_without_asking_pop3` is replaced by `test_pop3_waits_until_a_pass_names_the_keyword` | [No design can know the keyword](bugs/pop3-offered-what-the-source-had-hidden.md). The new test demands that POP3 offers nothing until it is told, and then just what the source offered. Checked by another: as strict: hidden mail is never offered |
+| `test_other_mail_that_gets_a_withheld_uid_is_offered` and `test_a_keywords_name_alone_withholds_nothing` give `--pop3-hid-nothing` | POP3 refuses otherwise. No assertion changed. Checked by another: as strict |
 
 ## The twin is a ring of its own
 
@@ -463,7 +464,7 @@ Nobody else has checked these.
 | `test_twins_that_failed_or_were_deleted_return_to_an_idle_database` waits for new twins, and no longer for the mail in them. The write error strikes the active | A new twin starts empty, after a checkpoint. The test still cuts every log, and demands the mail |
 | `test_they_give_their_room_to_a_disk_that_fills_and_come_back` waits for the twin's size, and no longer for the log's bytes in it. It then cuts every log, and demands the mail | A twin has no log from before the checkpoint. The demand for the mail is new |
 | `test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log` looks for another line in the node's log, and sets no file time | File times no longer decide anything |
-| The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint |
+| The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint. Checked by another: by the tests' names: as said. The harness's damage stopped at the end of the twin's ring, and left the rest sound. **Mended:** it wraps |
 | A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers |
 | The tests of `test_twin_errors` look for the mail in the active's twin, and no longer in all three | Only the active writes its twin while all copies work. They harm all three disks as before, so one twin must now do what any of three could |
 
@@ -474,8 +475,8 @@ Nobody else has checked these.
 | change | why |
 |---|---|
 | `test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail_...`, and demands the mail instead of a wait | Stricter in what it demands. It first waits until the record names that node as a stand-in |
-| `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail`. The third disk no longer lies | That lie stood for log that the third copy had not synced yet, which can no longer be so at a reply. **Narrower:** with all three disks forgetting every file of their copies, `commits-a` survived only because it lay outside the injector. Now nothing does. `test_commit_rule_upgrade` has the old test at level 5, and `test_mail_is_kept_if_all_three_logs_forget_it_and_a_twin_does_not` the case in which a second file survives |
-| `StandIns` and `SmallFleet` of `test_two_liars` became `test_stand_ins` | Stricter: they demand the mail, and no operator. The old stand-ins, and the last resort, are gone from level 6 |
+| `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail`. The third disk no longer lies | That lie stood for log that the third copy had not synced yet, which can no longer be so at a reply. **Narrower:** with all three disks forgetting every file of their copies, `commits-a` survived only because it lay outside the injector. Now nothing does. `test_commit_rule_upgrade` has the old test at level 5, and `test_mail_is_kept_if_all_three_logs_forget_it_and_a_twin_does_not` the case in which a second file survives. Checked by another: it was **narrower. Mended** for level 5, where `test_two_liars_at_level_5` has the three lying disks. Level 6 does not promise that case |
+| `StandIns` and `SmallFleet` of `test_two_liars` became `test_stand_ins` | Stricter: they demand the mail, and no operator. The old stand-ins, and the last resort, are gone from level 6. Checked by another: stricter at level 6, but it left the host's code for level 5 without a test. **Mended:** both are back, in `test_two_liars_at_level_5` |
 | The simulator's `a_dead_node_that_alone_has_saved_the_position_is_waited_for`, an expected failure, became `among_three_nodes_one_whose_copy_is_out_stands_in_and_is_waited_for` | The same faults. It passes, and demands the mail too |
 | Four scenarios of `two_liars`, and three of `standby`, run at level 5 | They test saved positions and batches, which remain only there. `three_disks` has their counterparts, with the same limit of 22 ms |
 | `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum |
@@ -491,15 +492,15 @@ The second is narrower, as it says: no test lets a lost page return after the co
 
 | change | why |
 |---|---|
-| `a_name_whose_account_every_disk_forgot_has_a_floor` is expected to fail | **Less strict.** It demanded a floor for every name after any restart of all nodes, against promise 145: [the argument](bugs/names-without-a-record-had-no-floor.md#a-restart-is-no-sign-of-a-holder) |
-| `an_account_whose_folders_were_on_a_lost_page_is_raised_once_that_is_back` is replaced by `opening_and_confirming_write_to_no_account_and_raise_them_all` | It was expected to fail, and drove the write that level 6 no longer makes. **Narrower:** the new test shows that no account's page is written, and loses none |
-| Tests that force with an empty copy among three nodes confirm the accounts before they log in | Those logins now wait. `test_orders_saved_first` shows why |
-| `test_an_account_waits_if_it_gets_a_name_back_that_was_freed`, and `test_an_account_that_is_left_without_a_name_holds_up_the_confirmation` under a new name, expect the rename to be repeated | They expected a suspension and a refusal. The freed name still lets nobody in |
-| The simulator's `copies_on_a_forgotten_timeline_yield_to_them` expects a wait, forces, and then expects the same timeline | To the copies, that run equals one in which going on hides the latest mail: [why](bugs/earlier-forcing-outranked-a-later-one.md#a-record-without-a-list) |
-| `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later` gives its record a list of earlier timelines | A record without one now waits |
+| `a_name_whose_account_every_disk_forgot_has_a_floor` is expected to fail | **Less strict.** It demanded a floor for every name after any restart of all nodes, against promise 145: [the argument](bugs/names-without-a-record-had-no-floor.md#a-restart-is-no-sign-of-a-holder). Checked by another: **a weaker promise.** A test that passed is now expected to fail, and is a known issue |
+| `an_account_whose_folders_were_on_a_lost_page_is_raised_once_that_is_back` is replaced by `opening_and_confirming_write_to_no_account_and_raise_them_all` | It was expected to fail, and drove the write that level 6 no longer makes. **Narrower:** the new test shows that no account's page is written, and loses none. Checked by another: **narrower,** as said, and not mended. No test loses that page across the opening of a timeline |
+| Tests that force with an empty copy among three nodes confirm the accounts before they log in | Those logins now wait. `test_orders_saved_first` shows why. Checked by another: as strict about mail |
+| `test_an_account_waits_if_it_gets_a_name_back_that_was_freed`, and `test_an_account_that_is_left_without_a_name_holds_up_the_confirmation` under a new name, expect the rename to be repeated | They expected a suspension and a refusal. The freed name still lets nobody in. Checked by another: as exact, for the new behaviour |
+| The simulator's `copies_on_a_forgotten_timeline_yield_to_them` expects a wait, forces, and then expects the same timeline | To the copies, that run equals one in which going on hides the latest mail: [why](bugs/earlier-forcing-outranked-a-later-one.md#a-record-without-a-list). Checked by another: as strict about the mail, but **weaker in liveness** |
+| `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later` gives its record a list of earlier timelines | A record without one now waits. Checked by another: right. `rival_timelines` has the record without one |
 
 ## A drain just after `node add`
 
-Not yet checked by someone else.
+Checked by another: as strict.
 
 `test_members.ForgottenRemoval` now waits until the added node is up before it drains another. On a busy machine the drain was rightly refused. Its assertions are unchanged.
