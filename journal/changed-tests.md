@@ -440,7 +440,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 | change | why |
 |---|---|
-| Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance. Checked by another: as strict for faults. In one run there, nine of the ten scenarios of `test_sabotage` caught their sabotaged build. In the tenth, `ack-before-passive`, the sabotage had not followed the new commit rule, and held every reply. That was mended, but not run again for this check. Tests whose limit has a sync in it keep the real disk |
+| Untimed tests run on ext4 in memory, and many more at once | Candor takes the same paths there. They no longer meet a disk that other tests slow down by chance. Checked by another: as strict for faults. In one run there, nine of the ten scenarios of `test_sabotage` caught their sabotaged build. In the tenth, `ack-before-passive`, the sabotage had not followed the new commit rule, and held every reply. Once that was mended, a second run caught all ten. Tests whose limit has a sync in it keep the real disk |
 | Timed tests have first call on the processor, and share the disk only with each other. Those of class `alone` no longer have the processor to themselves | They now run beside all other tests, on a full processor. Before, 45% of it was kept spare. No limit, load or seed changed. Checked by another: no limit changed, and they keep the real disk. Their priority makes the load **gentler** than an equal share of a full processor would be |
 | `spoil_pages` turns patches off while it spoils all copies, and spoils again if the damage was undone meanwhile | A copy that was not spoiled yet could repair one that was. Checked by another: stricter |
 | A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in five places are waived, each with its reason, and so are the tests of the FUSE disk itself. Checked by another: stricter. A waived order is judged as all were before |
