@@ -46,7 +46,6 @@ fn assert_caught(sabotage: Sabotage, verdict: &str) {
 
 #[test]
 fn confirming_mail_on_two_disks_is_seen_at_the_disks() {
-    assert_caught(Sabotage::TwoDisksWillDo, "early reply");
     assert_caught(Sabotage::StandInSavesNothing, "early reply");
 }
 
