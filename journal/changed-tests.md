@@ -482,6 +482,7 @@ Nobody else has checked these.
 | `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum |
 | `test_confirmations` keeps its front node from saving log as a stand-in | With a late passive that node kept the mail, so there was no loss to notice. No assertion changed |
 | `ending_a_log_at_a_passing_read_error_forks_it`, `trusting_a_restarted_disk_is_seen_by_clients` and `taking_the_answers_of_two_new_folders_forks_the_log` run at level 5, and so does a fifth of the drawn runs. Half of those are upgraded amid their faults | With three disks these sabotages were not caught in some minutes of seeds, most likely since a further copy had the record. Each drawn run now also checks every reply against the disks that really have it |
+| `lose_and_force` empties the stand-ins' files | Among four nodes, one run found no copy set aside. A forcing keeps what a stand-in has saved for a late passive, which would explain it. No assertion changed |
 | `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside |
 | `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed |
 

@@ -35,6 +35,7 @@ class SetAsideCase(Moves, ClusterCase):
             self.cluster.wait_healthy()
         for node in self.cluster.nodes:
             node.kill()
+            node.empty_stand_in()
         for node in others:
             node.replace_disk(before[node])
         in_parallel(lambda node: node.start(), [it for it in self.cluster.nodes if it != witness])

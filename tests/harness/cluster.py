@@ -157,9 +157,13 @@ class Node:
         subprocess.run(["cp", "-a", "--sparse=always", self.data, target], check=True)
         return target
 
+    def empty_stand_in(self):
+        """Takes away the log that the stopped node may have saved for a passive that was late."""
+        shutil.rmtree(self.data / "stand-in", ignore_errors=True)
+
     def forget_saved_commits(self):
         """Takes away the commit positions and the log that the stopped node has saved as a third party."""
-        shutil.rmtree(self.data / "stand-in", ignore_errors=True)
+        self.empty_stand_in()
         for name in ("commits-a", "commits-b"):
             (self.data / name).unlink(missing_ok=True)
 
