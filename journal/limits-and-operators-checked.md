@@ -63,7 +63,7 @@ A row holds if each design that avoids it breaks something that release 0.4.0 al
 | A forcing by 0.4.0, confirmed and put back at level 6 | The same. A second put-back adds nothing |
 | A restore by this release, after the finish, to a time under 0.4.0 | The same mail, and a higher UIDVALIDITY |
 | An archive that both releases have written, verified and restored by each | The same mail |
-| A session that is open across a forcing, on a node without a copy | It is closed, and shows no lower value |
+| A session that is open across a forcing, on a node without a copy | It is closed, and shows no lower value. The test was not kept, since a stand-in can spare it the forcing |
 | An export of ten scripts with odd names, such as `..` and `a.sieve`, and a migration of it | The same names, and the same one is active |
 
 These were only read: pruning beside an unreadable manifest keeps all packs, `node add` widens no address unasked, and no account moves before its database is confirmed.

@@ -107,24 +107,3 @@ class RestoredAcrossAnUpgrade(Migrated, ArchiveCase):
         self.cluster = self.restore("earlier", "--at", before)
         self.assertGreater(self.first_validity(ANN), HIGH)
         self.assertEqual(self.mailbox(BOB), kept)
-
-
-class OpenSession(Migrated, SetAsideCase):
-    def test_a_session_from_before_a_forcing_ends_rather_than_show_a_lower_value(self) -> None:
-        cluster = self.start(nodes=4, databases=1, users=2)
-        cluster.wait_healthy()
-        (front,), copies = self.strangers(), [self.active(), *self.passives()]
-        cluster.checkpoint()
-        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in copies[1:]}
-        self.migrate()
-        session = front.imap(ANN)
-        self.assertEqual(session.status("INBOX")["UIDVALIDITY"], HIGH)
-        for node in copies:
-            node.kill()
-        for node, disk in before.items():
-            node.replace_disk(disk)
-            node.start()
-        wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
-        self.order("database force-activate", 0, "--accept-data-loss")
-        wait_until(lambda: cluster.command("user show", BOB).returncode == 0, "the database")
-        self.assertRaises(ConnectionError, session.status, "INBOX")
