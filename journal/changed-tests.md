@@ -505,3 +505,14 @@ The second is narrower, as it says: no test lets a lost page return after the co
 Checked by another: as strict.
 
 `test_members.ForgottenRemoval` now waits until the added node is up before it drains another. On a busy machine the drain was rightly refused. Its assertions are unchanged.
+
+## Premises that a full run under load broke
+
+Not yet checked by someone else.
+
+| change | why |
+|---|---|
+| `test_mail_for_both_members_of_a_ring_is_kept` brings the redirects back in a fixed order, and counts them | Two outboxes send in either order. In the other order the mail was kept, rightly, by the other account |
+| `test_a_copy_cannot_take_returned_pages_back_until_there_is_room` deletes the twin before it fills the disk | The copy sometimes shrank its twin, and so had room |
+| `test_a_node_that_missed_a_removal_tells_the_removed_node_nothing_of_any_account` restarts etcd while the removed node is paused | The news of its removal could wait in its socket, and it then rightly ended itself |
+| `copies_that_commit_without_a_pause_soon_leave_the_disk_to_others` takes a page write for the ordinary one | A commit now also waits for a write of the log that is not synced, so that one is urgent too |

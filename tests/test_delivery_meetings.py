@@ -65,13 +65,12 @@ class Deliveries(test_sieve.SieveCase):
         self.begin(f'redirect "{address(1)}";', site=NO_DUPLICATES)
         self.install(f'redirect "{USER}";', address(1))
         self.assertEqual(self.replies([USER, address(1)], letter(1)), [250, 250])
-        while any(map(self.outbox, BOTH)) or self.relay.taken:
-            wait_until(lambda: self.relay.taken or not any(map(self.outbox, BOTH)), "a redirect")
-            if not self.relay.taken:
-                break
-            _, to, text = self.relay.taken.pop(0)
+        # The two outboxes send in either order, and the sender of the first to come back keeps the mail.
+        self.await_relayed(2, BOTH).sort(key=lambda taken: taken[1] == USER)
+        for hop, relayed in enumerate((2, 3, 4, 4)):
+            _, to, text = self.await_relayed(relayed, BOTH)[hop]
             self.assertEqual(self.replies([to], text), [250])
-        self.assertEqual(self.stored(), [("INBOX", "1", "")])
+        self.assertEqual((self.stored(), len(self.await_relayed(4, BOTH))), ([("INBOX", "1", "")], 4))
 
     def test_a_copy_that_is_marked_as_deleted_does_not_pass_for_the_kept_one(self):
         self.begin(rf'{FOR_ALIAS} {{ addflag "\\Deleted"; }} else {{ fileinto "Missing"; }}')

@@ -94,6 +94,8 @@ class FullDisks(ClusterCase):
 
         wait_until(has_shrunk, "the holes")
         last.kill()
+        # Otherwise the copy may shrink its twin, and so make the room itself.
+        (last.data / "db0/twin").unlink()
         filler = small_disks.fill(last)
         deliver_megabytes(USER, 56)
         last.start()

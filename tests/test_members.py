@@ -253,8 +253,16 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         # It goes on as a member that knows the others, and so it asks.
         removed.pause()
         away.kill()
-        unconfirmed = self.cluster.command("node remove", removed.id, UNSEARCHED)
-        self.assertIn(f"nodes [{away.id}] have not saved that", unconfirmed.stderr)
+        # News of its removal must not wait for it in a socket, so its watch and its links end first.
+        self.etcd.kill()
+        self.etcd.start()
+        for holder in map(self.cluster.node, self.holders()):
+            wait_until(lambda it=holder: removed.id not in linked(it), "its link to end")
+        wait_until(
+            lambda: f"nodes [{away.id}] have not saved that"
+            in self.cluster.command("node remove", removed.id, UNSEARCHED).stderr,
+            "the unconfirmed removal",
+        )
         for it in (*map(self.cluster.node, self.holders()), self.etcd):
             it.kill()
         away.start()

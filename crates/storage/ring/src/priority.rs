@@ -54,8 +54,8 @@ mod tests {
 
     use super::*;
 
-    fn write(sync: bool) -> Request {
-        let (database, kind) = (DatabaseId(0), FileKind::Log);
+    fn write(kind: FileKind, sync: bool) -> Request {
+        let database = DatabaseId(0);
         Request::Write {
             file: FileId { database, kind },
             offset: 0,
@@ -87,8 +87,8 @@ mod tests {
         // A copy whose commit is urgent comes back at once with the next.
         let (mut copies, mut urgent) = (6, 0);
         while copies > 0 && urgent < 1000 {
-            assert_eq!(priorities.next(&write(false)), ORDINARY);
-            match priorities.next(&write(true)) {
+            assert_eq!(priorities.next(&write(FileKind::Pages, false)), ORDINARY);
+            match priorities.next(&write(FileKind::Log, true)) {
                 URGENT => urgent += 1,
                 _ => copies -= 1,
             }
