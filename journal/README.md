@@ -163,6 +163,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Removing a node](removing-on-evidence.md) | It searches its own disks, or the operator gives them up |
 | [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
 | [A timeline opens with one record](timeline-record.md) | Its floor applies when a folder is read, and no account is written |
+| [Reserving UIDVALIDITYs](reserving-validities.md) | etcd notes a reservation before an account's count goes beyond the next skip |
 | [What the fixes since 0.3.0 cost](what-the-fixes-cost.md) | About a quarter of the operations a second |
 | [Leads that nobody has followed](leads-not-followed.md) | None is shown to be a bug |
 

@@ -17,13 +17,13 @@ Both skips had a ceiling, above which a further step changed nothing.
 
 **Cost.** Two or three bytes for each folder that is made after a database's first skip. No existing MAILBOXID changes.
 
-**What remains.** A UIDVALIDITY has 32 bits, and a forgotten history can have used any number of them. If over 128 were, one may come again under the same name.
+**What remained.** A UIDVALIDITY has 32 bits, and a forgotten history can have used any number of them. If over 128 were, one may come again under the same name.
 A new folder's UIDs then still begin above the forgotten ones. Only a folder that a rename or a migration gives that very value, under that very name, shows old UIDs.
 
 **Tried, and not kept.** A step of 4,096 kept the values apart after 300 forgotten folders. But skips then passed the 524,288 values of a timeline, and a forcing lowered a UIDVALIDITY:
-`four_large_skips_leave_a_folder_below_the_next_timeline` failed. `no_folder_gets_the_validity_of_one_of_very_many_that_were_forgotten` is expected to fail.
+`four_large_skips_leave_a_folder_below_the_next_timeline` failed.
 
-**Can the numbers be reserved without etcd?** No. This argument has not been checked by anyone else.
+**Can the numbers be reserved without etcd?** Only with a limit on their rate.
 
 1. Take a state S, and histories that go on from S by making 1, 2, 3 and more folders in one account. Let every disk then go back to S, and let nothing have been written to etcd.
 2. All those histories now look the same, so the next folder gets one value V in all of them. A reservation in the log, in a page or in a stand-in's file does not help, since it went back with the rest.
@@ -37,7 +37,8 @@ Only three things break that chain:
 | A limit on folders a second, and a skip that follows the clock | Values may grow by only one in 8 s, or the next timeline does not lie above them. A migration of 1,000 folders would take hours, and a clock that goes back breaks it |
 | A note of the commit position in etcd before each 128th value | A larger loss is then noticed, and the database waits. But CREATE, RENAME and a script's `fileinto :create` would wait while etcd is down, and a restored etcd has lost the note |
 
-So with etcd down or restored, the bug is beyond any design that lets folders be made. With etcd working, the third way would close it. It has not been built, and the known issue stays.
+We first concluded that with etcd down or restored, the bug is beyond any design. A check by someone else found that wrong: the second way is costly, but possible.
+Level 6 [takes the third way](../reserving-validities.md).
 The same argument holds for the 65,536 UIDs that a folder skips.
 
 **Tests.** `no_folder_gets_the_id_of_one_of_very_many_that_were_forgotten`, `an_account_gets_no_id_of_one_whose_creation_was_forgotten`, `each_step_skips_further_however_many_are_due`,

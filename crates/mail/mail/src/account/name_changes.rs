@@ -8,7 +8,6 @@ use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, former, graveyard};
-use crate::folder::folders::id_after;
 use crate::folder::names::MAX_NAMES;
 use crate::folder::{floor, validity};
 use crate::job::stop::unless_damaged;
@@ -124,13 +123,13 @@ fn renumber_unless(
     // First, or the ids that are skipped here would pass for those of the timeline before.
     let arrival = &mailbox.arrival;
     (mailbox.header).enter(arrival.timeline(timeline), arrival.skips(now.skips));
-    let last = &mut mailbox.header.last_folder;
-    last.0 = (last.0).saturating_add(above.0.saturating_sub(shown(UidValidity(last.0))));
+    let last = mailbox.header.last_folder.0;
+    let raised = last.saturating_add(above.0.saturating_sub(shown(UidValidity(last))));
+    mailbox.count_up_to(pages, crate::FolderId(raised))?;
     // The skip comes second, or a renumbering that every disk forgot would be repeated.
     mailbox.id_salt = mailbox.arrival.skips(now.skips);
     mailbox.skip_folder_ids(pages)?;
-    let last = &mut mailbox.header.last_folder;
-    let (last_before, mut renumbered) = (*last, 0);
+    let (last_before, mut renumbered) = (mailbox.header.last_folder, 0);
     for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
         let mut folder = floor::raise(listing.floor, records::require(pages, tree, &key)?);
         let own = validity::original(&folder);
@@ -139,9 +138,9 @@ fn renumber_unless(
         if is_above || stays(&folder, UidValidity(shown(own))) {
             continue;
         }
-        *last = id_after(*last)?;
+        let fresh = mailbox.take_folder_id(pages)?;
         past.is_cut_over |= folder.origin.is_some_and(|it| it.may_hide_cut_over());
-        folder.renumber(UidValidity(last.0));
+        folder.renumber(UidValidity(fresh.0));
         folder.save(pages, tree)?;
         renumbered += 1;
         if renumbered == MAX_RENUMBERED_AT_ONCE {

@@ -7,7 +7,7 @@ use candor_store::{JobId, PageId, Position};
 
 use super::shares::{Claim, cost};
 use super::{Database, Ticket};
-use crate::{AccountKey, Call, Operation, Refusal, Reply};
+use crate::{AccountKey, Call, FolderId, Operation, Refusal, Reply};
 
 /// For a change in a long queue of its own account. It leaves most of the client's time for the work.
 const MAX_WAIT_TO_BEGIN: Duration = Duration::from_secs(2);
@@ -54,6 +54,9 @@ pub(super) enum Stage {
     /// Finishes the mailbox's long change first, whoever began it.
     Resume,
     RecordRefusal(Refusal),
+    /// These two come before a change that takes its account's count of folders up to this id.
+    Reserve(FolderId),
+    ConfirmReservation(FolderId),
     Answered(Box<Result<Reply, Refusal>>),
 }
 

@@ -11,6 +11,7 @@ mod leeway;
 mod load;
 mod long_waits;
 mod packer;
+mod reserving;
 mod shares;
 mod sizes;
 mod slots;
@@ -91,6 +92,8 @@ pub struct Database {
     awaiting_commit: VecDeque<(Position, JobId)>,
     /// Changes that are committed, and whose replies wait for a third disk or a note (I6).
     awaiting_third_party: BTreeSet<(Position, JobId)>,
+    /// Changes whose reservation of UIDVALIDITYs the coordinator has yet to note.
+    awaiting_note: BTreeSet<(Position, JobId)>,
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
@@ -129,6 +132,7 @@ impl Database {
             awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_third_party: BTreeSet::new(),
+            awaiting_note: BTreeSet::new(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             unproven: BTreeMap::new(),
@@ -365,6 +369,7 @@ impl Database {
             );
             self.leave_queues(id, job.call.request.account.key());
             self.awaiting_third_party.remove(&(job.log_end, id));
+            self.awaiting_note.remove(&(job.log_end, id));
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
             let is_attended = !self.unattended.remove(&id);
@@ -393,6 +398,7 @@ impl Database {
             self.awaiting_third_party.pop_first();
             self.ready.push_back(id);
         }
+        self.release_noted();
         while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {
             self.outputs.push_back(Output::Changed(account));
         }

@@ -110,6 +110,9 @@ impl Database {
             }
             (Stage::Run, Operation::Change(_)) => self.run_if_served(attempt, Self::change),
             (Stage::Resume, _) => self.resume(attempt),
+            (Stage::Reserve(_) | Stage::ConfirmReservation(_), _) => {
+                self.run_if_served(attempt, Self::reserve)
+            }
             // Run again afterwards: the receipt gives the answer, and another copy may have won.
             (Stage::RecordRefusal(refusal), _) => {
                 let recorded = (self.replica).write(attempt.id, |pages| {
@@ -295,6 +298,7 @@ impl Database {
                 return false;
             }
             Err(Stop::Unfinished) => Ok(Stage::Resume),
+            Err(Stop::Unreserved(id)) => Ok(Stage::Reserve(id)),
             // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
             Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => Err(Refusal::Unavailable),
             // A step is refused, for lack of room, say. Someone will take it later.

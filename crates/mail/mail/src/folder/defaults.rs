@@ -51,6 +51,8 @@ impl Listing {
             folder_skips: self.first_skips,
             timeline: Default::default(),
             numbering: None,
+            folder_limit: None,
+            reserved_folder: None,
         };
         for folder in &self.default_folders {
             header.last_folder = id_after(header.last_folder)?;

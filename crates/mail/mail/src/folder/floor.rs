@@ -108,7 +108,7 @@ impl Mailbox<'_> {
         // Without this record, the gap would pass for folders that an earlier release has deleted.
         let tree = self.ensure_tree(pages)?;
         Past::edit(pages, tree, |_| {})?;
-        self.header.last_folder = raised;
+        (self.header.last_folder, self.header.folder_limit) = (raised, None);
         self.save(pages)
     }
 }

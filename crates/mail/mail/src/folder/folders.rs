@@ -133,9 +133,8 @@ impl Mailbox<'_> {
             for range in keys::records_of(named.id) {
                 _ = self.tree()?.delete_range(pages, range, usize::MAX)?;
             }
-            named.id = id_after(self.header.last_folder)?;
+            named.id = self.take_folder_id(pages)?;
             named.id_salt = self.id_salt;
-            self.header.last_folder = named.id;
             records::put(
                 pages,
                 self.tree()?,

@@ -12,6 +12,7 @@ pub(crate) mod marks;
 pub(crate) mod names;
 pub(crate) mod news;
 pub(crate) mod recent;
+pub(crate) mod reservation;
 pub(crate) mod rows;
 pub(crate) mod skips;
 pub(crate) mod stand_ins;

@@ -10,7 +10,6 @@ use candor_tree::Tree;
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::id_after;
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
@@ -187,8 +186,7 @@ impl Mailbox<'_> {
         let before = self.header.folders;
         self.header.folders.add(NameList::Folders, name)?;
         disk_space::require_for_names(pages, before, self.header.folders)?;
-        let id = id_after(self.header.last_folder)?;
-        self.header.last_folder = id;
+        let id = self.take_folder_id(pages)?;
         let named = Named::new(id, uses, self.id_salt);
         named.add(pages, tree, name)?;
         if let Some(last) = self.uncounted_validity_of(pages, name)? {

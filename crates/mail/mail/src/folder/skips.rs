@@ -15,7 +15,7 @@ use crate::{FolderId, ModSeq, Uid};
 /// For each step of the count.
 pub const SKIPPED_UIDS: u32 = 1 << 16;
 const SKIPPED_MODSEQS: u64 = 1 << 20;
-const SKIPPED_FOLDER_IDS: u64 = 128;
+pub(super) const SKIPPED_FOLDER_IDS: u64 = 128;
 /// A restored coordinator can raise the count by thousands at once, and an address has only 524,288
 /// UIDVALIDITYs in one timeline. So the steps beyond these skip fewer.
 const FULL_FOLDER_STEPS: u64 = 256;
@@ -90,7 +90,12 @@ impl Mailbox<'_> {
         // Without this record, the gap would pass for folders that an earlier release has deleted.
         let tree = self.ensure_tree(pages)?;
         Past::edit(pages, tree, |_| {})?;
-        self.header.last_folder = skipped_to(self.header.last_folder, steps);
+        let reserved = self.header.reserved_folder.take().map_or(0, |it| it.0);
+        let from = FolderId(self.header.last_folder.0.max(reserved));
+        self.header.last_folder = skipped_to(from, steps);
+        // If this skip is forgotten, the next one goes one step further.
+        let step = skipped_to(from, steps + 1).0 - self.header.last_folder.0;
+        self.allow_further_ids(pages, step.into())?;
         self.header.folder_skips = self.id_salt;
         self.save(pages)
     }

@@ -1,7 +1,7 @@
 use candor_store::{Interrupt, JobError};
 use candor_tree::TreeError;
 
-use crate::Refusal;
+use crate::{FolderId, Refusal};
 
 pub(crate) type Result<T> = std::result::Result<T, Stop>;
 
@@ -14,6 +14,9 @@ pub(crate) enum Stop {
     /// finished it.
     #[error("a long change is under way")]
     Unfinished,
+    /// The account's count of folders may not go this far yet. See [`crate::folder::reservation`].
+    #[error("a UIDVALIDITY is not reserved")]
+    Unreserved(FolderId),
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// The pages passed their checks, and yet make no sense. The client is told to try again.

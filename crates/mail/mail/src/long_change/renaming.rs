@@ -42,14 +42,18 @@ impl Mailbox<'_> {
         self.skip_folder_ids(pages)?;
         let (renaming, before) = (Renaming { from, to }, self.header.folders);
         let family = NameList::Folders.family(&renaming.from);
-        for key in records::keys(pages, self.tree()?, family, MAX_NAMES as usize)? {
-            let (old, new) = renaming.names(&key)?;
+        let family = records::keys(pages, self.tree()?, family, MAX_NAMES as usize)?;
+        for key in &family {
+            let (old, new) = renaming.names(key)?;
             crate::check_name_size(&new)?;
             self.header.folders.remove(&old)?;
             self.header.folders.add(NameList::Folders, &new)?;
         }
         disk_space::require_for_names(pages, before, self.header.folders)?;
         self.create_parents(pages, &renaming.to)?;
+        // Each folder may need a fresh UIDVALIDITY, and the steps must not wait for the coordinator.
+        let last = (self.header.last_folder.0).saturating_add(family.len() as u32);
+        self.require_reserved(pages, FolderId(last))?;
         self.save(pages)?;
         Ok(Task::Rename(renaming))
     }

@@ -3,7 +3,7 @@
 mod add_each;
 mod apply;
 mod query;
-mod raising;
+pub(crate) mod raising;
 pub(crate) mod receipts;
 pub(crate) mod replies;
 mod store_each;

@@ -15,7 +15,7 @@ const STAMPED_LEVEL: u64 = 3;
 
 /// A database that is below its cluster follows it, as after a forcing or the loss of the level's
 /// page. Outside a cluster, one that has never changed starts at this build's level.
-pub(super) fn follow(pages: &mut dyn WritePages, cluster_level: Option<u64>) -> Result<()> {
+pub(crate) fn follow(pages: &mut dyn WritePages, cluster_level: Option<u64>) -> Result<()> {
     let level = match level::recorded(pages)?.max(cluster_level) {
         None if records::keys(pages, receipts::TREE, KeyRange::all(), 1)?.is_empty() => LEVEL,
         known => known.unwrap_or(0),

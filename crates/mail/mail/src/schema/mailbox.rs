@@ -51,6 +51,10 @@ record! {
         53 => timeline: Epoch,
         /// Level 5. Absent until it changes after a forcing, a restore or a skip.
         71 => numbering: Option<Numbering>,
+        /// Level 6. How far `last_folder` may go. See `reservation`.
+        80 => folder_limit: Option<FolderId>,
+        /// Level 6. A skip starts from here, if this is beyond `last_folder`.
+        81 => reserved_folder: Option<FolderId>,
     }
 
     /// Under what an account gives out the ids of folders and stored messages. Under any other

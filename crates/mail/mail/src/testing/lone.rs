@@ -7,6 +7,7 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::folder::recent::{Claims, Saving};
+use crate::folder::reservation;
 use crate::job::Stop;
 use crate::job::meter::Meter;
 use crate::request;
@@ -24,6 +25,8 @@ pub(crate) struct Lone {
     pub unix_seconds: u64,
     pub served_seconds: u64,
     pub skips: u64,
+    /// How many more reservations the coordinator notes.
+    pub notes_left: u64,
     pub cluster_level: Option<u64>,
     pub stride: Stride,
     calls: u64,
@@ -43,6 +46,7 @@ impl Lone {
             unix_seconds: 1_700_000_000,
             served_seconds: 0,
             skips: 0,
+            notes_left: u64::MAX,
             cluster_level: None,
             stride: Stride::USUAL,
             calls: 0,
@@ -97,10 +101,20 @@ impl Lone {
                 request::query(pages, &call.request, query, now.timeline, now.skips, false)
                     .map(Some)
             }),
-            Operation::Change(change) => {
-                self.write(|pages| request::change(pages, call, change, now, stride, false))
-            }
+            Operation::Change(change) => loop {
+                match self.write(|pages| request::change(pages, call, change, now, stride, false)) {
+                    Err(Stop::Unreserved(id)) => self.reserve(&call.request.account, id)?,
+                    outcome => return outcome,
+                }
+            },
         }
+    }
+
+    fn reserve(&mut self, account: &crate::Address, id: crate::FolderId) -> Result<(), Stop> {
+        let now = self.time();
+        self.write(|pages| reservation::reserve(pages, account, id, now))?;
+        self.notes_left = (self.notes_left.checked_sub(1)).ok_or(Refusal::Unavailable)?;
+        self.write(|pages| reservation::confirm(pages, account, id))
     }
 
     pub fn call(&mut self, call: &Call) -> Result<Reply, Refusal> {

@@ -23,6 +23,7 @@ const RUN_UNTIL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Trio {
     pub now: Duration,
     pub scrubs: bool,
+    pub fails_notes: bool,
     /// It gets no log, and so falls behind. Restarts and losses leave it alone.
     pub laggard: Option<NodeId>,
     pub changed: Vec<AccountKey>,
@@ -49,6 +50,7 @@ impl Trio {
         let mut trio = Self {
             now: Duration::ZERO,
             scrubs: false,
+            fails_notes: false,
             laggard: None,
             changed: Vec::new(),
             has_grown: HasGrown::default(),
@@ -245,15 +247,17 @@ impl Trio {
         Call { id, request }
     }
 
-    /// Confirms the call once if it is overtaken, as a router would.
+    /// Confirms the call if it is overtaken, as a router would: once for another change, and once for its own reservation.
     pub fn call(&mut self, mut call: Call) -> Result<Answer, Refusal> {
-        match self.send(call.clone()) {
-            Err(Refusal::Overtaken(seen, hold)) => {
-                (call.id.seen, call.id.hold) = (seen, Some(hold));
-                self.send(call)
+        for _ in 0..2 {
+            match self.send(call.clone()) {
+                Err(Refusal::Overtaken(seen, hold)) => {
+                    (call.id.seen, call.id.hold) = (seen, Some(hold));
+                }
+                result => return result,
             }
-            result => result,
         }
+        self.send(call)
     }
 
     /// The call reaches the active, or the next one, before that has done anything else.
@@ -435,7 +439,7 @@ impl Trio {
                 (node, Input::Confirmed(epoch, Default::default()))
             }
             Output::Action(Action::Note(writer, commit)) => {
-                (node, Input::Noted(writer, commit, true))
+                (node, Input::Noted(writer, commit, !self.fails_notes))
             }
             // No disk forgets here, so a stand-in need not keep its files from one request to the next.
             Output::Action(Action::AskStandIn(to, request)) => {

@@ -27,6 +27,7 @@ mod owners;
 mod packed;
 mod plain;
 mod refills;
+mod reservations;
 mod retention;
 mod revivals;
 mod saving_times;

@@ -38,22 +38,6 @@ impl Lone {
     }
 }
 
-// Known issue, expected to fail: a skip passes over only 128 values.
-#[test]
-#[should_panic(expected = "the UIDVALIDITY came again")]
-fn no_folder_gets_the_validity_of_one_of_very_many_that_were_forgotten() {
-    let mut validities = BTreeSet::new();
-    for (skips, folders) in [(0, 300), (1, 1)] {
-        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-        lone.skips = skips;
-        for name in (0..folders).map(|it| format!("Work {it}")) {
-            lone.must(ANN, create_folder(&name));
-            let is_new = validities.insert(lone.validity(&name).0);
-            assert!(is_new, "the UIDVALIDITY came again");
-        }
-    }
-}
-
 #[test]
 fn an_account_gets_no_id_of_one_whose_creation_was_forgotten() {
     for is_first in [false, true] {
@@ -305,7 +289,7 @@ fn a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it() {
     assert_rises_after_undoing(UidValidity(3_000_000_000));
 }
 
-// Known issue, expected to fail: a mark that high would leave the cluster no values for later timelines.
+// Expected to fail: no mark covers such a value, so a migration brings it only on the operator's word.
 #[test]
 #[should_panic(expected = "the UIDVALIDITY fell")]
 fn a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it() {

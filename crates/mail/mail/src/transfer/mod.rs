@@ -18,7 +18,7 @@ use crate::account::mailbox::Mailbox;
 use crate::account::{directory, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::rows::Rows;
-use crate::folder::{expunges, folders, names};
+use crate::folder::{expunges, names};
 use crate::job::{Result, Stop, Time};
 use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task, level};
 use crate::{
@@ -144,8 +144,9 @@ impl Transfer<'_, '_> {
         let mut listing = directory::require(pages, self.address)?;
         let validity = listing.original_validity(shown, self.now.timeline);
         // Later folders, and later accounts of this name, get higher UIDVALIDITYs.
-        let last = &mut self.mailbox.header.last_folder;
-        *last = listing.count_past_transfer(*last, shown, self.now.timeline);
+        let last = self.mailbox.header.last_folder;
+        let past_transfer = listing.count_past_transfer(last, shown, self.now.timeline);
+        self.mailbox.count_up_to(pages, past_transfer)?;
         if self.mailbox.named(pages, &name)?.is_none() {
             self.mailbox.add_folder(pages, &name, Uses::NONE)?;
         }
@@ -200,9 +201,7 @@ impl Transfer<'_, '_> {
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
             self.mailbox.skip_folder_ids(pages)?;
-            let last = &mut self.mailbox.header.last_folder;
-            *last = folders::id_after(*last)?;
-            (validity, is_kept) = (UidValidity(last.0), false);
+            (validity, is_kept) = (UidValidity(self.mailbox.take_folder_id(pages)?.0), false);
         }
         let floor = match uid_next == Uid(1) && is_kept {
             true => self.shown_modseqs(pages, shown, &name)?.floor(),

@@ -16,7 +16,6 @@ use twox_hash::XxHash3_64;
 use super::Transfer;
 use super::validity_keys::{KEYS_LEVEL, ValidityKeys};
 use crate::account::former;
-use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::message::stored;
@@ -153,9 +152,7 @@ impl Transfer<'_, '_> {
             return self.leave_sample(pages, folder, validity, name);
         }
         self.mailbox.skip_folder_ids(pages)?;
-        let last = &mut self.mailbox.header.last_folder;
-        *last = id_after(*last)?;
-        folder.renumber(UidValidity(last.0));
+        folder.renumber(UidValidity(self.mailbox.take_folder_id(pages)?.0));
         match verdict {
             Verdict::Differs => self.spend(pages, &[validity]),
             _ => Ok(()),

@@ -30,6 +30,23 @@ impl Replica {
         }
     }
 
+    /// Whether the coordinator has a note of the commit at `position`, so that its loss would be noticed.
+    /// If not, this copy asks for one, and [`Self::noted`] shows when it is there.
+    pub fn have_noted(&mut self, position: Position) -> bool {
+        if let Role::Active(active) = &mut self.role {
+            active.want_note(position);
+        }
+        position <= self.noted()
+    }
+
+    /// The highest commit that this active has had the coordinator note.
+    pub fn noted(&self) -> Position {
+        match &self.role {
+            Role::Active(active) => active.highest_noted(),
+            _ => Position(0),
+        }
+    }
+
     /// How far this active's log is on three disks, or has what the commit rule takes instead.
     /// It must also be in a second file here: see [`candor_store::Store::saved_twice`].
     pub fn secured(&self) -> Position {

@@ -3,6 +3,7 @@ mod converting;
 mod crowds;
 mod erasing;
 mod orphans;
+mod reserving;
 mod tidying;
 
 use std::time::Duration;

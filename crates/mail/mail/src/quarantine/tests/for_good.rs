@@ -244,8 +244,6 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
         let skipped =
             crate::account::graveyard::IDS_OF_UNRECORDED_NAMES + 128 * report.skips as u32;
         match lost.len() {
-            // "Old" has taken that skip itself.
-            1 if !has_skipped => assert_eq!(uid_validity.0, SOURCE.0 + 2 + skipped + 128),
             // The highest is known. The folder "Old" had the id after it.
             1 => assert_eq!(uid_validity.0, SOURCE.0 + 2 + skipped),
             // Above all that a transfer can have brought.

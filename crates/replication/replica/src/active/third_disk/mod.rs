@@ -45,6 +45,10 @@ pub(super) struct ThirdDisk {
     second_acker: Lateness,
     feeds: BTreeMap<NodeId, StandInFeed>,
     notes: Notes,
+    /// The highest commit that the coordinator has noted for this active.
+    noted: Position,
+    /// A change waits for a note of the log up to here, however many disks have it.
+    note_wanted: Position,
     /// Stand-ins that have failed in this epoch. Any other node is named before them.
     passed_over: BTreeSet<NodeId>,
     /// The choice of stand-ins is to be looked at again.
@@ -67,6 +71,10 @@ impl ThirdDisk {
             secured: committed,
             ..Self::default()
         }
+    }
+
+    fn owes_note(&self) -> bool {
+        self.note_wanted > self.noted
     }
 
     fn set_alarm(&mut self, at: Option<Duration>) {
@@ -94,6 +102,14 @@ impl Active {
             self.third.wanted = self.third.wanted.max(position);
         }
         is_secured
+    }
+
+    pub fn want_note(&mut self, position: Position) {
+        self.third.note_wanted = self.third.note_wanted.max(position);
+    }
+
+    pub fn highest_noted(&self) -> Position {
+        self.third.noted
     }
 
     pub fn secured(&self, cx: &Context) -> Position {
@@ -133,13 +149,16 @@ impl Active {
         self.third.secured = self.third.secured.max(on_three);
         // A position that went ahead of the commit could be beyond both logs after an honest power cut.
         let wanted = self.third.wanted.min(cx.store.committed());
-        if wanted <= self.third.secured || !self.needs_three_disks(cx) {
-            return self.third.notes.forget_failures();
-        }
-        if has_no_disk {
+        let do_replies_wait = wanted > self.third.secured && self.needs_three_disks(cx);
+        if (do_replies_wait && has_no_disk) || self.third.owes_note() {
             let acker = self.acker_with_all_commits(cx);
             let alarm = self.third.notes.advance(cx, acker);
             self.third.set_alarm(alarm);
+        } else if !do_replies_wait {
+            self.third.notes.forget_failures();
+        }
+        if !do_replies_wait {
+            return;
         }
         let may_go_on_alone = cx.has_only_three_nodes() || Sabotage::TwoDisksWillDo.is_on();
         if may_go_on_alone && self.third.notes.has_failed() && disks.iter().all(|it| it.has_failed)
@@ -260,6 +279,7 @@ impl Active {
     pub fn noted(&mut self, cx: &Context, writer: NodeId, commit: NotedCommit, is_saved: bool) {
         if self.third.notes.answered(writer, commit, is_saved, cx.now) {
             self.third.secured = self.third.secured.max(commit.position);
+            self.third.noted = self.third.noted.max(commit.position);
         }
     }
 
@@ -269,6 +289,9 @@ impl Active {
 
     /// Whether nothing is owed by a stand-in or the coordinator, so that nothing has to be repeated.
     pub(super) fn is_third_disk_settled(&self, cx: &Context) -> bool {
+        if self.third.owes_note() {
+            return false;
+        }
         let secured = self.third.secured;
         !self.needs_three_disks(cx)
             || (self.third.wanted <= secured

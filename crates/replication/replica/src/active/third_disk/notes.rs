@@ -1,4 +1,4 @@
-//! Has the coordinator note the commit position, while no third disk is in reach.
+//! Has the coordinator note the commit position, while no third disk is in reach, or a change asks for that.
 //!
 //! Only the active's node may be cut off from the coordinator. So if that node's note fails, or takes
 //! long, the acker's node is asked to write one.
