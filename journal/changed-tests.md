@@ -516,3 +516,14 @@ Not yet checked by someone else.
 | `test_a_copy_cannot_take_returned_pages_back_until_there_is_room` deletes the twin before it fills the disk | The copy sometimes shrank its twin, and so had room |
 | `test_a_node_that_missed_a_removal_tells_the_removed_node_nothing_of_any_account` restarts etcd while the removed node is paused | The news of its removal could wait in its socket, and it then rightly ended itself |
 | `copies_that_commit_without_a_pause_soon_leave_the_disk_to_others` takes a page write for the ordinary one | A commit now also waits for a write of the log that is not synced, so that one is urgent too |
+
+## Reserved UIDVALIDITYs
+
+Not yet checked by someone else.
+
+| change | why |
+|---|---|
+| `no_folder_gets_the_validity_of_one_of_very_many_that_were_forgotten` forgets only back to etcd's last note, and passes | A larger loss now makes the database wait. The old test, which forgets everything, is still expected to fail, as `no_validity_comes_again_if_the_coordinator_forgets_too` |
+| `test_names_changing_hands` migrates with `--accept-high-validities` | One of its sources has a UIDVALIDITY of 4,000,000,000, which is otherwise refused |
+| `no_uid_validity_comes_back_after_the_graveyard_is_lost` expects one exact value, whether or not a skip was due | A reservation saves the skip before the count jumps, so it is no longer added afterwards |
+| The mail crate's `Trio::call` confirms an overtaken change twice, not once | A change's own reservation overtakes it too. A router confirms until its deadline |

@@ -48,4 +48,4 @@ The last row is a fiftieth of the fleet. Fifty times its time is 57 s, if 150 se
 - The cluster's mark is still the source of the floor. It is the one fact that must outlast the log that is given up, so it cannot lie in that log.
 - The ancestors of a timeline are not in the record. A failover needs them before any page can be read. [Without their list](bugs/earlier-forcing-outranked-a-later-one.md#a-record-without-a-list), the database now waits for an operator.
 - A source's value above 3,221,225,472 is still [not marked](validity-marks.md). For 2³² − 1 no design has a higher value. Below that one could, with a record of each such folder outside its database.
-  A source that draws its values at random has one in every fourth folder, so that was not built.
+  A source that draws its values at random has one in every fourth folder, so that was not built. A migration now refuses such a value, unless the operator accepts the risk.

@@ -29,5 +29,18 @@ The first migration, and any with a higher value, needs etcd. Each node's first 
   Sources with 3.3 and 4.0 billion then rose through three forcings. One with 4.2 billion still fell, since a timeline adds 244 million.
   But the mark raises every account. With 4.0 billion, the floor after a forcing, a growth's mark and a second forcing was 2³² − 1, which leaves no value for anybody's folders.
   Each such round takes 244 million, so a bound in between only gives up that room for a part of the range.
-  So a source's value in the last quarter is not marked, and falls if it is undone: `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it`.
+  So a source's value in the last quarter is not marked, and [a migration refuses it](#values-in-the-last-quarter).
 - At level 5, an account is not raised if [its folders' records are on a lost page](bugs/quarantined-accounts-uidvalidity-fell.md), nor an unused one on a full disk.
+
+## Values in the last quarter
+
+A kept value that no mark covers falls if a forcing or restore undoes its migration. Above about 4.07 billion it falls even if the migration stays, since the timeline's share wraps it around.
+
+| option | verdict |
+|---|---|
+| A mark for each such address | It would move the limit up, but not remove it: 2³² − 1 has no higher value, and each forcing needs another. A source that draws its values at random would put most accounts into etcd |
+| Give the folder a lower value in the migration | To its apps, the value then falls for certain at the cut-over, and they all fetch the folder again |
+| **Refuse the account before anything is changed, unless the operator accepts the risk** | Built, as `--accept-high-validities`. The operator can also lower the value at the source. The others were only reasoned about |
+
+That some limit exists is beyond any design. Where it lies is our choice. A value that an earlier pass has brought is not refused, since that would prevent nothing.
+The check is in the command's plan, so that a dry run shows it. Dovecot's values are times, which stay below the limit until 2072.

@@ -21,7 +21,7 @@ class ChangingHands(AccountSteps, ClusterCase):
     def migrate(self, name: str, validity: int) -> str:
         self.sources += 1
         source = maildir(self.folder / f"source{self.sources}", validity, f"from source {self.sources}")
-        self.order("migrate", name, "--from", source)
+        self.order("migrate", name, "--from", source, "--accept-high-validities")
         return source
 
     def ids_of_new_mail(self, name: str) -> tuple[int, str]:

@@ -1,6 +1,6 @@
 //! What a pass would leave out or refuse, found without changing anything.
 
-use candor_mail::ModSeq;
+use candor_mail::{INBOX, ModSeq};
 use candor_protocol::MailService;
 
 use crate::pass::list;
@@ -29,6 +29,10 @@ impl MigrationPass<'_> {
                     _ => {}
                 }
             }
+            // The caller clears this if it knows what the source's POP3 hid.
+            outcome.is_pop3_undecided |= name == INBOX
+                && !plan.keeps_all
+                && (listing.messages.iter()).any(|it| !it.flags.keywords.is_empty());
             found.folders += 1;
             found.messages += listing.messages.len() as u64;
             outcome.left_out.extend(listing.left_out);

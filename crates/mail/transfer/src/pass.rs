@@ -26,6 +26,8 @@ pub struct MigrationPass<'p> {
     pub may_delete: bool,
     /// No app has used the account on this cluster, though no record may show that.
     pub is_vouched_for: bool,
+    /// Folders may bring UIDVALIDITYs so high that a forcing or a restore can lower them.
+    pub takes_high_validities: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
     pub first_modseq: ModSeq,

@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, check_name};
+use candor_mail::{FolderOrigin, INBOX, Namespace, Phase, UidValidity, ValidityMark, check_name};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
@@ -142,6 +142,9 @@ fn plan(
             ));
         }
     }
+    if !pass.takes_high_validities {
+        clashes.extend(high_validity_clash(&pairs));
+    }
     let (kept, deletions): (Vec<_>, Vec<_>) =
         (deletions.into_iter()).partition(|here| keeps_all && !is_discarded(here));
     // Its folders would stay under their old names, and all come again under the new ones.
@@ -202,6 +205,26 @@ fn plan(
         }),
         false => Err(Error::Clashes(clashes)),
     }
+}
+
+/// A value that an earlier pass has brought is no clash, since refusing it would prevent nothing.
+fn high_validity_clash(pairs: &[(&SourceFolder, Option<FolderOrigin>)]) -> Option<String> {
+    let limit = ValidityMark::HIGHEST_COVERED.0;
+    let mut high = pairs.iter().filter(|(source, here)| {
+        let has_brought =
+            |it: &FolderOrigin| it.transfer.is_some() && source_validity(it) == source.uid_validity;
+        source.uid_validity.0 > limit && !here.as_ref().is_some_and(has_brought)
+    });
+    let (first, _) = high.next()?;
+    let others = match high.count() {
+        0 => String::new(),
+        more => format!(", as do {more} more"),
+    };
+    Some(format!(
+        "folder {:?} has a UIDVALIDITY above {limit}{others}, which a forced activation or a restore \
+         could lower (give it a lower one at the source, or --accept-high-validities keeps it)",
+        first.name
+    ))
 }
 
 /// Whether `here` may be the copy of a namesake that is passed over, though it has the UIDVALIDITY of `source`.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use candor_admin_api::scripts::{CheckScript, ScriptChecked};
 use candor_transfer::imap::{Credentials, Server};
-use candor_transfer::maildir::bring_uidls;
+use candor_transfer::maildir::{bring_uidls, lists_withheld};
 use candor_transfer::{
     Account, Error, Omission, Outcome, Pop3Source, Result, SourceScripts, Withheld,
 };
@@ -115,9 +115,11 @@ impl Extras {
         outcome: &mut Outcome,
     ) -> Result<()> {
         let is_listed = match maildir {
-            Some(maildir) if !is_dry_run => bring_uidls(maildir, account).await?,
-            _ => false,
+            Some(maildir) if is_dry_run => lists_withheld(maildir).await?,
+            Some(maildir) => bring_uidls(maildir, account).await?,
+            None => false,
         };
+        outcome.is_pop3_undecided &= !is_listed && self.pop3.is_none() && self.withheld.is_none();
         if let Some(server) = &self.pop3 {
             let keep = async {
                 let mut source = Pop3Source::connect(server, credentials).await?;

@@ -124,6 +124,11 @@ pub struct Options {
     // journal/bugs/forgotten-migrations-used-uids-again.md.
     #[arg(long)]
     never_served: bool,
+    /// Keep UIDVALIDITYs above 3221225472, though a forced activation or a restore can lower them
+    // Spares mail apps a download of those folders (not measured). Off, since IMAP forbids a value
+    // to fall. Give it if the source's values cannot be changed: journal/validity-marks.md.
+    #[arg(long)]
+    accept_high_validities: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
     // Finds bytes that differ at an equal size. Off, since it reads all mail again on both sides;
     // that time was not measured by itself. Give it before the source is given up. See
@@ -201,10 +206,12 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
             for (turn, entry) in
                 (waiting.by_ref()).take(usize::from(options.parallel) - running.len())
             {
-                let account = remote::account(&client, turn, entry.address.clone());
+                let remote = Remote::new(&client, turn);
+                let account = Account::new(remote.clone(), entry.address.clone());
                 let migration = migration.clone();
                 running.spawn(async move {
                     let result = migration.migrate(&entry, account).await;
+                    let result = result.map_err(|error| remote.explain(error));
                     let options = &migration.options;
                     let has_cut_over =
                         (result.as_ref()).is_ok_and(|it| options.cuts_over(&it.0, &it.1));
@@ -350,6 +357,7 @@ impl Migration {
             may_replace: self.options.replace,
             may_delete: self.options.allow_deletions,
             is_vouched_for: self.options.never_served,
+            takes_high_validities: self.options.accept_high_validities,
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };

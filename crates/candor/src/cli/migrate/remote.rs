@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use candor_admin_api::transfer::{Holder, MEDIA_TYPE};
 use candor_mail::{Address, Answer, Refusal, Reply, Request};
 use candor_protocol::MailService;
-use candor_transfer::Account;
+use candor_transfer::{Account, Error};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -22,6 +22,8 @@ pub struct Remote {
     /// The place of the node that is asked first. It moves on when that one fails.
     turn: Arc<AtomicUsize>,
     holders: Arc<Mutex<BTreeMap<Address, Holder>>>,
+    /// Why the last call failed, if a node said so. A `Refusal` has no room for that.
+    last_failure: Arc<Mutex<Option<String>>>,
 }
 
 /// Accounts with different `turn`s prefer different nodes.
@@ -36,6 +38,15 @@ impl Remote {
             client,
             turn,
             holders: Arc::default(),
+            last_failure: Arc::default(),
+        }
+    }
+
+    /// Adds the node's reason to an error that says only "try again".
+    pub fn explain(&self, error: Error) -> Error {
+        match self.last_failure.lock().take() {
+            Some(reason) => Error::Unsupported(format!("{error}: {reason}")),
+            None => error,
         }
     }
 }
@@ -52,11 +63,13 @@ impl MailService for Remote {
         let answer = client.exchange(&path, MEDIA_TYPE, body).await;
         let answer = answer.map_err(|error| match error.downcast::<Rejection>() {
             Ok(it) if it.code.is_client_error() => Refusal::Invalid(it.to_string()),
-            _ => {
+            failure => {
+                *self.last_failure.lock() = failure.ok().map(|it| it.to_string());
                 self.turn.fetch_max(turn + 1, Relaxed);
                 Refusal::Unavailable
             }
         })?;
+        self.last_failure.lock().take();
         let (answer, rest): (Result<Answer, Refusal>, _) = postcard::take_from_bytes(&answer)
             .map_err(|_| Refusal::Invalid("the node's answer can't be decoded".into()))?;
         if let Ok(Some(holder)) = postcard::from_bytes(rest) {

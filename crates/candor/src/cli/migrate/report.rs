@@ -160,8 +160,14 @@ impl std::fmt::Display for Report {
             write!(out, "\n  left out: {}", one_line(what))?;
         }
         if self.is_pop3_undecided {
-            out.write_str(
-                "\n  POP3 refuses this account, since a keyword in INBOX may mean that POP3 had deleted that mail. \
+            let refuses = if self.is_dry_run {
+                "would refuse"
+            } else {
+                "refuses"
+            };
+            write!(
+                out,
+                "\n  POP3 {refuses} this account, since a keyword in INBOX may mean that POP3 had deleted that mail. \
                  If it uses POP3, give --uidls-from, --pop3-deleted-flag or --pop3-hid-nothing",
             )?;
         }

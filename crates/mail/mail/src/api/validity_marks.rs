@@ -15,6 +15,9 @@ impl ValidityMark {
     /// So that a mark seldom has to be raised.
     const STEP: u64 = 1 << 20;
 
+    /// No mark covers a higher value, since the cluster's later timelines need the rest.
+    pub const HIGHEST_COVERED: UidValidity = UidValidity(MAX_SEED as u32);
+
     pub fn of_shown(shown: UidValidity, timeline: Epoch) -> Self {
         let unlifted = u64::from(shown.0.saturating_sub(lift(timeline)));
         Self(unlifted.next_multiple_of(Self::STEP).min(MAX_SEED) as u32)
@@ -22,7 +25,7 @@ impl ValidityMark {
 
     /// For the value that a migration brings. One that no account counts on from needs no mark.
     pub fn of_source(validity: UidValidity) -> Self {
-        match u64::from(validity.0) <= MAX_SEED {
+        match validity.0 <= Self::HIGHEST_COVERED.0 {
             true => Self::of_shown(validity, Epoch(0)),
             false => Self::default(),
         }

@@ -14,6 +14,6 @@ pub(crate) use directory::{Directory, is_stray_byte};
 pub use export::{Draft, add_to_inbox, export};
 pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
 pub use source::MaildirSource;
-pub use uidls::{add_uidls, bring_uidls};
+pub use uidls::{add_uidls, bring_uidls, lists_withheld};
 pub(crate) use uses::not_told_by_names;
 pub use uses::parse_uses;

@@ -16,8 +16,8 @@ use crate::{Account, Error, Excluded, Result};
 /// The messages that POP3 does not offer, in the form of one part of the stored UIDLs. Dovecot ignores it.
 const WITHHELD_LIST: &str = "candor-pop3-withheld";
 
-/// After a pass. A name that is kept already stays. Tells whether the Maildir lists all that POP3 withheld.
-pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<bool> {
+/// INBOX's list of UIDs, and any list of the messages that POP3 withheld.
+async fn read_lists(root: PathBuf) -> Result<(String, Option<Vec<u8>>)> {
     let read = move || {
         let root = Directory::root(&root)?;
         Result::Ok((list_of_inbox(&root)?, root.read(WITHHELD_LIST)?))
@@ -28,6 +28,20 @@ pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> 
     let first_line = UidList::parse(&text).map(|it| format!("1 {}\n", it.validity.0));
     let withheld =
         withheld.filter(|list| first_line.is_ok_and(|it| list.starts_with(it.as_bytes())));
+    Ok((text, withheld))
+}
+
+/// Whether the Maildir lists all that POP3 withheld, as Candor's own exports do.
+pub async fn lists_withheld(root: PathBuf) -> Result<bool> {
+    let (text, withheld) = read_lists(root).await?;
+    let withheld = withheld.zip(UidList::parse(&text).ok());
+    let withheld = withheld.and_then(|(list, uids)| decode(uids.validity, &list));
+    Ok(withheld.is_some_and(|it| !it.contains_key(&UNDECIDED)))
+}
+
+/// After a pass. A name that is kept already stays. Tells whether the Maildir lists all that POP3 withheld.
+pub async fn bring_uidls(root: PathBuf, account: &Account<impl MailService>) -> Result<bool> {
+    let (text, withheld) = read_lists(root).await?;
     let mut kept = parse_uidls(&text);
     if kept.is_empty() {
         return Ok(false);
