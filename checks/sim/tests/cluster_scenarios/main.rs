@@ -37,6 +37,7 @@ mod segment_scrub;
 mod skips;
 mod slow_machines;
 mod sources;
+mod stand_in_repairs;
 mod standby;
 mod storms;
 mod stray_roots;

@@ -129,7 +129,10 @@ impl Replica {
                 }
             }
             Input::Nodes(nodes) => cx.nodes = nodes,
-            Input::StandIn(node, answer) => self.role.hear_stand_in(cx, node, answer.0),
+            Input::StandIn(node, answer) => {
+                self.repair.log_patrol.hear_stand_in(cx, node, &answer.0);
+                self.role.hear_stand_in(cx, node, answer.0);
+            }
             Input::Noted(writer, commit, is_saved) => {
                 if let Role::Active(active) = &mut self.role {
                     active.noted(cx, writer, commit, is_saved);

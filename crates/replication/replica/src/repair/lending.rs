@@ -2,7 +2,7 @@
 //!
 //! Nothing is repeated here: a page that stays bad is rebuilt again, and meets the same hole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_store::{Finding, Position, ReadId, Record};
 
@@ -18,10 +18,9 @@ pub(crate) struct Lending {
 
 impl Lending {
     /// After a rebuild. Any one peer's page is better, so that must have been tried.
-    pub fn ask_for_holes(cx: &mut Context, are_peers_tried: bool) {
-        let holes = cx.store.take_holes();
+    pub fn ask_for_holes(cx: &mut Context, holes: &BTreeSet<Position>) {
         let mut peers = cx.peers();
-        peers.retain(|peer| are_peers_tried && cx.up.contains(peer));
+        peers.retain(|peer| cx.up.contains(peer));
         for peer in peers {
             for &at in holes.iter().rev().take(MAX_READS) {
                 let epochs = super::epochs_at(cx, [at]);

@@ -1,27 +1,38 @@
-//! Walks the retained log on the disk, and fills its holes from memory or from a peer (I5).
+//! Walks the retained log on the disk, and fills its holes from memory, a peer or a stand-in (I5).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use candor_store::{Finding, Position, ReadId, Record};
+use candor_store::{Finding, LogPoint, Lsn, Position, ReadId, Record};
 
 use super::scrub_queue::Turn;
 use crate::context::{BATCH_BYTES, Context};
+use crate::stand_in::{Answer, Request};
 use crate::{Message, NodeId};
 
 const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A question or its answer can be lost, so silence is not yet a no.
 const ASKS_PER_PEER: usize = 3;
+/// A stand-in that holds log says so to the active every second.
+const FORGET_STAND_IN_AFTER: Duration = Duration::from_secs(5);
+const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Peer(NodeId),
+    StandIn(NodeId),
+}
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Ready,
     Reading(ReadId),
-    /// There is a hole at `at`. These peers have yet to be asked.
+    /// There is a hole at `at`. These sources have yet to be asked, the last one first.
     Asking {
-        untried: Vec<NodeId>,
-        asked: Option<(NodeId, Duration)>,
+        untried: Vec<Source>,
+        asked: Option<(Source, Duration)>,
         /// Where to go on if none can fill it: the nearest record boundary that any copy knows.
         resume: Position,
     },
@@ -41,6 +52,11 @@ pub(crate) struct LogPatrol {
     /// A sweep's walk takes turns with those of the disk's other copies, which all start together.
     is_sweep: bool,
     turn: Option<Turn>,
+    /// The end of the last record that it has read or mended.
+    passed: Option<LogPoint>,
+    /// When each stand-in last said that it holds log. Only an active hears that.
+    stand_ins: BTreeMap<NodeId, Duration>,
+    searched_at: Option<Duration>,
 }
 
 impl LogPatrol {
@@ -85,6 +101,21 @@ impl LogPatrol {
         }
     }
 
+    /// A rebuild has met a hole at `position`. A stand-in fills holes only in a walk, so one begins.
+    pub fn search_stand_ins(&mut self, cx: &Context, position: Position) {
+        let is_due = (self.searched_at).is_none_or(|at| cx.since(at) >= SEARCH_AGAIN_AFTER);
+        if is_due && position >= cx.store.log_start() && !self.stand_ins_with_log(cx).is_empty() {
+            self.searched_at = Some(cx.now);
+            self.walk_from(Position(0));
+        }
+    }
+
+    fn stand_ins_with_log(&self, cx: &Context) -> Vec<Source> {
+        let recent = (self.stand_ins.iter())
+            .filter(|&(&node, &at)| cx.reaches(node) && cx.since(at) < FORGET_STAND_IN_AFTER);
+        recent.map(|(&node, _)| Source::StandIn(node)).collect()
+    }
+
     /// Whether no walk has anything left to do before `position`.
     pub fn has_passed(&self, position: Position) -> bool {
         let is_mending = matches!(self.stage, Stage::Mending);
@@ -113,8 +144,15 @@ impl LogPatrol {
                     return;
                 }
                 match untried.pop() {
-                    Some(peer) => {
-                        *asked = Some((peer, cx.now));
+                    Some(source @ Source::StandIn(node)) => {
+                        *asked = Some((source, cx.now));
+                        if let Some(run) = cx.store.runs_from(self.at).first() {
+                            let (epoch, position) = (run.epoch, self.at);
+                            cx.ask_stand_in(node, Request::Fetch(Lsn { epoch, position }));
+                        }
+                    }
+                    Some(source @ Source::Peer(peer)) => {
+                        *asked = Some((source, cx.now));
                         let (from, epochs) = (self.at, cx.store.epoch_ids_from(self.at).to_vec());
                         cx.send(peer, Message::FetchOldLog { from, epochs });
                     }
@@ -162,9 +200,8 @@ impl LogPatrol {
         self.stage = Stage::Ready;
         match read {
             Ok(records) => {
-                self.at = records
-                    .last()
-                    .map_or(self.until, |last| last.end().position)
+                self.passed = records.last().map(Record::end);
+                self.at = self.passed.map_or(self.until, |it| it.position);
             }
             // The ring came round while it was being read.
             Err(_) if self.at < cx.store.log_start() => {}
@@ -177,8 +214,9 @@ impl LogPatrol {
                     .take_while(|record| record.position() < until)
                     .cloned()
                     .collect();
-                let mut untried = cx.peers();
-                untried.retain(|peer| cx.up.contains(peer));
+                let peers = cx.peers().into_iter().filter(|peer| cx.up.contains(peer));
+                let mut untried = self.stand_ins_with_log(cx);
+                untried.extend(peers.map(Source::Peer));
                 self.stage = Stage::Asking {
                     untried: untried.repeat(ASKS_PER_PEER),
                     asked: None,
@@ -197,15 +235,40 @@ impl LogPatrol {
         records: Vec<Record>,
         boundary: Position,
     ) {
+        self.answered(cx, Source::Peer(peer), from, records, boundary);
+    }
+
+    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, answer: &Answer) {
+        match answer {
+            Answer::StillHolds => _ = self.stand_ins.insert(node, cx.now),
+            Answer::Log { from, records } => {
+                // It may hold log of a fork that used the same epoch. The hash chain tells them apart.
+                let mut end = self.passed;
+                let follows = |it: &Record| end.replace(it.end()).is_some_and(|at| it.follows(&at));
+                let records = cx.parse(records.clone()).take_while(follows).collect();
+                self.answered(cx, Source::StandIn(node), *from, records, *from);
+            }
+            _ => {}
+        }
+    }
+
+    fn answered(
+        &mut self,
+        cx: &mut Context,
+        source: Source,
+        from: Position,
+        records: Vec<Record>,
+        boundary: Position,
+    ) {
         if let Stage::Asking {
             untried,
             asked,
             resume,
         } = &mut self.stage
             && from == self.at
-            && asked.take_if(|(asked, _)| *asked == peer).is_some()
+            && asked.take_if(|(asked, _)| *asked == source).is_some()
         {
-            untried.retain(|&node| node != peer);
+            untried.retain(|&it| it != source);
             // A peer that has not got this far knows none.
             if boundary > from {
                 *resume = boundary.min(*resume);
@@ -216,7 +279,9 @@ impl LogPatrol {
 
     /// The walk goes on after the records. If this write is lost too, the next walk finds that.
     fn mend(&mut self, cx: &mut Context, records: Vec<Record>) {
+        let ends = Vec::from_iter(records.iter().map(Record::end));
         if let Some(end) = cx.store.mend_log(self.at, records) {
+            self.passed = ends.into_iter().find(|it| it.position == end);
             (self.at, self.stage) = (end, Stage::Mending);
         }
     }

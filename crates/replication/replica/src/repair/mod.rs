@@ -173,7 +173,11 @@ impl Repair {
             self.fetcher.rebuilt(cx, id, images);
         }
         // Only pages that are at risk have been through a whole round of sources.
-        Lending::ask_for_holes(cx, !cx.store.is_complete());
+        let holes = cx.store.take_holes();
+        if let Some(&newest) = holes.last().filter(|_| !cx.store.is_complete()) {
+            Lending::ask_for_holes(cx, &holes);
+            self.log_patrol.search_stand_ins(cx, newest);
+        }
     }
 
     fn advance_repairs(&mut self, cx: &mut Context) -> bool {

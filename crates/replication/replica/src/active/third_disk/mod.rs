@@ -266,7 +266,9 @@ impl Active {
             }
             Answer::StillHolds => {
                 let on_all = self.on_both_ackers(cx).map(|it| it.1);
-                let position = on_all.unwrap_or_default().min(cx.store.committed());
+                // A seeded copy acknowledges log that it never had, and may yet need it for a page.
+                let on_all = on_all.unwrap_or_default().min(cx.sound_through);
+                let position = on_all.min(cx.store.committed());
                 if position >= self.opened {
                     let epoch = self.epoch();
                     cx.ask_stand_in(node, Request::Release(Lsn { epoch, position }));
