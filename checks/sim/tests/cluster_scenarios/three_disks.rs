@@ -10,7 +10,7 @@ use candor_store::sabotage::Sabotage;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::damage::{COLD, deliver_long, stop_clients};
+use crate::damage::{COLD, deliver_long, log_end, stop_clients};
 use crate::moves::{NEW, OTHER_NEW, move_copy, moving};
 use crate::vouching::sabotaged;
 use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
@@ -27,7 +27,7 @@ fn drop_acker(cluster: &mut Cluster, node: NodeId) {
 }
 
 /// Every node crashes. The `forgetful` come back on their backups, and all start but the `absent`.
-fn crash(cluster: &mut Cluster, forgetful: &[NodeId], absent: &[NodeId]) {
+pub fn crash(cluster: &mut Cluster, forgetful: &[NodeId], absent: &[NodeId]) {
     let machines = Vec::from(cluster.machines());
     machines.iter().for_each(|&it| cluster.kill(it));
     machines.iter().for_each(|&it| cluster.free_disk(it));
@@ -141,6 +141,9 @@ fn mail_waits_among_five_nodes_while_no_third_disk_and_no_coordinator_answers() 
         let waiting = cluster.status(active).unwrap().waiting.unwrap();
         assert_eq!(waiting.reason, WaitReason::NoThirdDisk);
         cluster.read_inbox(active, COLD).unwrap();
+        let end = log_end(cluster);
+        assert_eq!(cluster.deliver(active), None);
+        assert_eq!(log_end(cluster), end, "mail that was put off was stored");
         cluster.start(NEW);
         assert_delivers_within(cluster, active, SECOND);
     };

@@ -312,7 +312,7 @@ pub enum Refusal {
     /// Never reaches a session. The change is a long one, and has got further. Send it again.
     #[error("the change is under way")]
     Advancing,
-    /// Never reaches a session. This copy of the change has waited long, and will not be run.
+    /// Never reaches a session. This copy of the change will not be run: it has waited long, or nothing could confirm it.
     #[error("the change has not been begun")]
     NotBegun,
     /// Never reaches a session. `NoRoom` from a long change's receipt, so it holds for every sending.

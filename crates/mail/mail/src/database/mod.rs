@@ -234,10 +234,8 @@ impl Database {
         if self.reattach(ticket, &call) {
             return;
         }
-        if !self.load.has_room_for(&call.request) {
-            return self
-                .outputs
-                .push_back(Output::Reply(ticket, Err(Refusal::Unavailable)));
+        if let Some(refusal) = self.refusal_on_arrival(&call.request) {
+            return self.outputs.push_back(Output::Reply(ticket, Err(refusal)));
         }
         // Asked for now, the proof travels while the pages are read.
         let (proof, bytes) = match &call.request.operation {
@@ -254,6 +252,15 @@ impl Database {
         self.load.add(job.call.request.account.key(), bytes);
         self.jobs.insert(id, job);
         self.ready.push_back(id);
+    }
+
+    /// A lockout takes effect even if it cannot be confirmed.
+    fn refusal_on_arrival(&self, request: &crate::Request) -> Option<Refusal> {
+        let can_wait = matches!(&request.operation, Operation::Change(it) if !it.controls_access());
+        match can_wait && self.replica.lacks_third_party() {
+            true => Some(Refusal::NotBegun),
+            false => (!self.load.has_room_for(request)).then_some(Refusal::Unavailable),
+        }
     }
 
     pub fn poll(&mut self, now: Clock) -> Option<Output> {

@@ -47,6 +47,12 @@ impl Replica {
         }
     }
 
+    /// Whether replies wait, and every third disk and the coordinator have failed. A change that began
+    /// now would be stored but not confirmed, and stored again at each try of its sender.
+    pub fn lacks_third_party(&self) -> bool {
+        matches!(&self.role, Role::Active(active) if active.lacks_third_party())
+    }
+
     /// How far this active's log is on three disks, or has what the commit rule takes instead.
     /// It must also be in a second file here: see [`candor_store::Store::saved_twice`].
     pub fn secured(&self) -> Position {

@@ -42,6 +42,8 @@ pub(super) struct ThirdDisk {
     wanted: Position,
     /// Replies up to here went without a third party, among three nodes.
     excused: Position,
+    /// Replies wait, and every disk and the coordinator have failed.
+    has_no_party: bool,
     second_acker: Lateness,
     feeds: BTreeMap<NodeId, StandInFeed>,
     notes: Notes,
@@ -120,6 +122,10 @@ impl Active {
         }
     }
 
+    pub fn lacks_third_party(&self) -> bool {
+        self.third.has_no_party
+    }
+
     /// A stand-in may yet be sent the log from here.
     pub(super) fn unsecured_from(&self, cx: &Context) -> Position {
         match self.needs_three_disks(cx) {
@@ -149,6 +155,7 @@ impl Active {
         self.third.secured = self.third.secured.max(on_three);
         // A position that went ahead of the commit could be beyond both logs after an honest power cut.
         let wanted = self.third.wanted.min(cx.store.committed());
+        self.third.has_no_party = false;
         let do_replies_wait = wanted > self.third.secured && self.needs_three_disks(cx);
         if (do_replies_wait && has_no_disk) || self.third.owes_note() {
             let acker = self.acker_with_all_commits(cx);
@@ -161,8 +168,9 @@ impl Active {
             return;
         }
         let may_go_on_alone = cx.has_only_three_nodes() || Sabotage::TwoDisksWillDo.is_on();
-        if may_go_on_alone && self.third.notes.has_failed() && disks.iter().all(|it| it.has_failed)
-        {
+        let have_all_failed = self.third.notes.has_failed() && disks.iter().all(|it| it.has_failed);
+        self.third.has_no_party = have_all_failed && !may_go_on_alone;
+        if have_all_failed && may_go_on_alone {
             // A passive that cannot be listed without the coordinator is still better than none.
             let working = self.copy_feeds().filter(|(_, feed)| feed.keeps_up(cx));
             let on_working = working.filter_map(|(_, feed)| feed.durable()).min();

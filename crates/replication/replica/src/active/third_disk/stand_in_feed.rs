@@ -14,6 +14,8 @@ use crate::{InstanceId, NodeId};
 /// Without an answer for this long, a message may have been lost.
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// While mail is rare, no single debt lasts that long. So this many in a row count the same.
+const SILENT_AFTER_MISSES: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct StandInFeed {
@@ -29,6 +31,8 @@ pub(super) struct StandInFeed {
     pub lateness: Lateness,
     /// It could not save what it was last sent.
     pub is_refusing: bool,
+    /// How often in a row its log was secured elsewhere, and it never saved that.
+    misses: u32,
 }
 
 impl StandInFeed {
@@ -42,17 +46,23 @@ impl StandInFeed {
     pub fn observe(&mut self, paired: Position, secured: Position, now: Duration) {
         // Log that another disk has secured is not sent again, so it is not owed for long.
         if self.due <= secured && now >= self.progressed + SEND_AGAIN_AFTER {
-            *self = Self::default();
+            *self = Self {
+                misses: (self.misses).saturating_add((self.saved < self.sent).into()),
+                ..Self::default()
+            };
         }
         self.lateness.observe(self.saved, paired.min(self.due), now);
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.lateness.has_owed_for(SILENT_AFTER, now)
+        self.lateness.has_owed_for(SILENT_AFTER, now) || self.misses >= SILENT_AFTER_MISSES
     }
 
     pub fn saved(&mut self, range: Option<Range<Position>>, secured: Position, now: Duration) {
         self.is_refusing = range.is_none();
+        if range.is_some() {
+            self.misses = 0;
+        }
         if let Some(range) = range
             && range.start <= self.saved.max(secured)
             && range.end > self.saved
