@@ -184,5 +184,16 @@ class TwinErrors(ClusterCase):
             return "twin is made anew" in node.logged() and (node.data / "db0/twin").exists()
 
         wait_until(lambda: all(map(has_new_twin, self.nodes)), "new twins", 60, pause=0.2)
+        later = mail.message("for the new twin", 60_000)
+
+        def reaches_the_new_twin() -> bool:
+            self.active().lmtp().deliver(USER, later)
+            sent.append(later)
+            return later.split(b"\r\n")[100] in (self.disks[self.active()].backing / "db0/twin").read_bytes()
+
+        sent = [MESSAGE]
+        wait_until(reaches_the_new_twin, "mail in the new twin")
         self.restart_after(lambda node: os.truncate(node.data / "db0/log", 0))
-        self.assert_mail_is_kept()
+        self.cluster.wait_healthy()
+        bodies = self.cluster.living().imap(USER).bodies().values()
+        self.assertEqual(list(map(mail.without_trace, bodies)), sent)

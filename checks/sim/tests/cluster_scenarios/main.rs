@@ -42,6 +42,7 @@ mod standby;
 mod storms;
 mod stray_roots;
 mod three_disks;
+mod three_disks_crossed;
 mod timelines;
 mod twins;
 mod two_liars;
