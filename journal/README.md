@@ -177,6 +177,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [A second reading of the limits](second-reading-of-the-limits.md) | Some are open bugs, and not impossible |
 | [Two limits, checked by a sceptic](two-limits-checked.md) | Both hold, but one hid a bug |
 | [New limits and operators' commands, checked](limits-and-operators-checked.md) | Four limits were only costly, and five bugs were found |
+| [The commit rule and the twin, checked](commit-rule-checked.md) | Repair never asked a stand-in, which then deleted the last copy |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [A faster, steadier suite](test-disks-in-memory.md) | Each test has ext4 in memory, and each disk fault must prove that it struck |

@@ -457,34 +457,32 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 
 ## The twin is a ring of its own
 
-Nobody else has checked these.
-
 | change | why, and how strict |
 |---|---|
-| `test_twins_that_failed_or_were_deleted_return_to_an_idle_database` waits for new twins, and no longer for the mail in them. The write error strikes the active | A new twin starts empty, after a checkpoint. The test still cuts every log, and demands the mail |
-| `test_they_give_their_room_to_a_disk_that_fills_and_come_back` waits for the twin's size, and no longer for the log's bytes in it. It then cuts every log, and demands the mail | A twin has no log from before the checkpoint. The demand for the mail is new |
-| `test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log` looks for another line in the node's log, and sets no file time | File times no longer decide anything |
+| `test_twins_that_failed_or_were_deleted_return_to_an_idle_database` waits for new twins, and no longer for the mail in them. The write error strikes the active | A new twin starts empty, after a checkpoint. The test still cuts every log, and demands the mail. Checked by another: it was **less strict**, since the mail was in the pages by then, and a new twin that took no writes would have passed. **Mended:** new mail must reach the new twin and outlast the cut |
+| `test_they_give_their_room_to_a_disk_that_fills_and_come_back` waits for the twin's size, and no longer for the log's bytes in it. It then cuts every log, and demands the mail | A twin has no log from before the checkpoint. The demand for the mail is new. Checked by another: as strict. The last message comes after the twin has grown |
+| `test_one_such_twin_is_replaced_once_the_other_copies_confirm_its_log` looks for another line in the node's log, and sets no file time | File times no longer decide anything. Checked by another: as strict |
 | The ten tests `twin::*` of `candor-disk` gave way to four there, ten in `candor-store` and three scenarios | The disk layer no longer copies between the two files. **Less strict** in one way: a log that was cut does not get back what lies before its checkpoint. Checked by another: by the tests' names: as said. The harness's damage stopped at the end of the twin's ring, and left the rest sound. **Mended:** it wraps |
-| A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers |
-| The tests of `test_twin_errors` look for the mail in the active's twin, and no longer in all three | Only the active writes its twin while all copies work. They harm all three disks as before, so one twin must now do what any of three could |
+| A third of the simulator's stormy runs have twins, and so take other courses | The other two thirds are as they were. A twin would fill many of the holes that they leave to the peers. Checked by another: from this row alone: no check is weaker |
+| The tests of `test_twin_errors` look for the mail in the active's twin, and no longer in all three | Only the active writes its twin while all copies work. They harm all three disks as before, so one twin must now do what any of three could. Checked by another: stricter, since the twin must have the mail at the reply, with no wait |
 
 ## The commit rule
 
-**Nobody else has checked these yet.** [one-commit-rule.md](one-commit-rule.md) has the design.
+[one-commit-rule.md](one-commit-rule.md) has the design.
 
 | change | why |
 |---|---|
-| `test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail_...`, and demands the mail instead of a wait | Stricter in what it demands. It first waits until the record names that node as a stand-in |
+| `test_without_etcd_the_third_node_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail_...`, and demands the mail instead of a wait | Stricter in what it demands. It first waits until the record names that node as a stand-in. Checked by another: stricter in its result. **Narrower** in time: it skips the second or so before that node is named, in which two disks confirm mail if etcd is down too |
 | `test_a_third_node_that_crashes_too_still_knows_of_mail_that_its_copy_lacks` is now `..._has_the_mail`. The third disk no longer lies | That lie stood for log that the third copy had not synced yet, which can no longer be so at a reply. **Narrower:** with all three disks forgetting every file of their copies, `commits-a` survived only because it lay outside the injector. Now nothing does. `test_commit_rule_upgrade` has the old test at level 5, and `test_mail_is_kept_if_all_three_logs_forget_it_and_a_twin_does_not` the case in which a second file survives. Checked by another: it was **narrower. Mended** for level 5, where `test_two_liars_at_level_5` has the three lying disks. Level 6 does not promise that case |
 | `StandIns` and `SmallFleet` of `test_two_liars` became `test_stand_ins` | Stricter: they demand the mail, and no operator. The old stand-ins, and the last resort, are gone from level 6. Checked by another: stricter at level 6, but it left the host's code for level 5 without a test. **Mended:** both are back, in `test_two_liars_at_level_5` |
-| The simulator's `a_dead_node_that_alone_has_saved_the_position_is_waited_for`, an expected failure, became `among_three_nodes_one_whose_copy_is_out_stands_in_and_is_waited_for` | The same faults. It passes, and demands the mail too |
-| Four scenarios of `two_liars`, and three of `standby`, run at level 5 | They test saved positions and batches, which remain only there. `three_disks` has their counterparts, with the same limit of 22 ms |
-| `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum |
-| `test_confirmations` keeps its front node from saving log as a stand-in | With a late passive that node kept the mail, so there was no loss to notice. No assertion changed |
-| `ending_a_log_at_a_passing_read_error_forks_it`, `trusting_a_restarted_disk_is_seen_by_clients` and `taking_the_answers_of_two_new_folders_forks_the_log` run at level 5, and so does a fifth of the drawn runs. Half of those are upgraded amid their faults | With three disks these sabotages were not caught in some minutes of seeds, most likely since a further copy had the record. Each drawn run now also checks every reply against the disks that really have it |
+| The simulator's `a_dead_node_that_alone_has_saved_the_position_is_waited_for`, an expected failure, became `among_three_nodes_one_whose_copy_is_out_stands_in_and_is_waited_for` | The same faults. It passes, and demands the mail too. Checked by another: stricter |
+| Four scenarios of `two_liars`, and three of `standby`, run at level 5 | They test saved positions and batches, which remain only there. `three_disks` has their counterparts, with the same limit of 22 ms. Checked by another: as strict at level 5. **Narrower** in one case: a lagging copy still remembers the commit that it was told at level 6, and no scenario shows that there |
+| `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum. Checked by another: **less strict,** as the narrowed promise 36 says. The switchover without a quorum is still demanded |
+| `test_confirmations` keeps its front node from saving log as a stand-in | With a late passive that node kept the mail, so there was no loss to notice. No assertion changed. Checked by another: as strict. It restores the premise, and the wait is still demanded |
+| `ending_a_log_at_a_passing_read_error_forks_it`, `trusting_a_restarted_disk_is_seen_by_clients` and `taking_the_answers_of_two_new_folders_forks_the_log` run at level 5, and so does a fifth of the drawn runs. Half of those are upgraded amid their faults | With three disks these sabotages were not caught in some minutes of seeds, most likely since a further copy had the record. Each drawn run now also checks every reply against the disks that really have it. Checked by another: the three defences are the same code at both levels, and the model breaks without each. **Narrower:** nothing shows that the drawn runs at level 6 would catch their loss |
 | `lose_and_force` empties the stand-ins' files | Among four nodes, one run found no copy set aside. A forcing keeps what a stand-in has saved for a late passive, which would explain it. No assertion changed |
-| `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside |
-| `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed |
+| `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside. Checked by another: as strict. It restores the fork that the assertions are about |
+| `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed. Checked by another: as strict. The source starts with as little trace as before |
 
 ## Timeline records, and orders that are saved first
 
