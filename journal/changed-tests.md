@@ -480,7 +480,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | `mail_and_a_switchover_need_no_quorum_*` expects mail to wait while etcd and three of five nodes are down | That promise is narrowed on purpose. Mail must flow once etcd is back, still without a quorum. Checked by another: **less strict,** as the narrowed promise 36 says. The switchover without a quorum is still demanded |
 | `test_confirmations` keeps its front node from saving log as a stand-in | With a late passive that node kept the mail, so there was no loss to notice. No assertion changed. Checked by another: as strict. It restores the premise, and the wait is still demanded |
 | `ending_a_log_at_a_passing_read_error_forks_it`, `trusting_a_restarted_disk_is_seen_by_clients` and `taking_the_answers_of_two_new_folders_forks_the_log` run at level 5, and so does a fifth of the drawn runs. Half of those are upgraded amid their faults | With three disks these sabotages were not caught in some minutes of seeds, most likely since a further copy had the record. Each drawn run now also checks every reply against the disks that really have it. Checked by another: the three defences are the same code at both levels, and the model breaks without each. **Narrower:** nothing shows that the drawn runs at level 6 would catch their loss |
-| `lose_and_force` empties the stand-ins' files | Among four nodes, one run found no copy set aside. A forcing keeps what a stand-in has saved for a late passive, which would explain it. No assertion changed |
+| `lose_and_force` empties the stand-ins' files | Among four nodes, one run found no copy set aside. A forcing keeps what a stand-in has saved for a late passive, which would explain it. No assertion changed. Checked by another: as strict. It restores the loss that the forcing is about. The cause of that one run is a guess |
 | `rebuild_on_a_wrong_word` empties the stand-ins' files first | The rebuild got the successor's mail from them, so there was no fork left to set aside. Checked by another: as strict. It restores the fork that the assertions are about |
 | `test_a_source_takes_no_mail_for_an_account_that_it_has_handed_over` also takes the stand-ins out of the records. `forget_saved_commits` also deletes `stand-in/` | The source must start while the fourth node is down, and with no trace of what its disks forgot. No assertion changed. Checked by another: as strict. The source starts with as little trace as before |
 
