@@ -514,6 +514,8 @@ Not yet checked by someone else.
 | `test_a_copy_cannot_take_returned_pages_back_until_there_is_room` deletes the twin before it fills the disk | The copy sometimes shrank its twin, and so had room |
 | `test_a_node_that_missed_a_removal_tells_the_removed_node_nothing_of_any_account` restarts etcd while the removed node is paused | The news of its removal could wait in its socket, and it then rightly ended itself |
 | `copies_that_commit_without_a_pause_soon_leave_the_disk_to_others` takes a page write for the ordinary one | A commit now also waits for a write of the log that is not synced, so that one is urgent too |
+| `a_deleted_folder_leaves_no_key_behind` compares the keys themselves, and expects one more. Its name says so | Each spent UIDVALIDITY now has [a key of its own](a-key-for-each-uidvalidity.md) |
+| The plain model expects the skipped MODSEQ wherever mail passes a COPY's source, not only in one test | Deliveries changed the random choices, and an ordinary step came upon that case |
 
 ## Reserved UIDVALIDITYs
 

@@ -55,6 +55,8 @@ struct World<'r> {
     accounts: [PlainAccount; 2],
     sessions: Vec<Session>,
     sent: Vec<(Call, Result<Answer, Refusal>)>,
+    /// Each person's latest long change, which may have ended.
+    long_changes: [Option<Change>; 2],
     settled_below: u64,
     reached: &'r mut Reached,
 }
@@ -147,6 +149,7 @@ impl<'r> World<'r> {
             accounts,
             sessions,
             sent: Vec::new(),
+            long_changes: [None, None],
             settled_below: 0,
             reached,
         }
@@ -339,6 +342,11 @@ impl<'r> World<'r> {
         call.id.origin = NodeId(1);
         (call.id.number, call.id.settled_below) = (self.sent.len() as u64, self.settled_below);
         self.send(person, &call, &expected);
+        if let Operation::Change(Change::Append { folder, .. }) = &call.request.operation
+            && let Ok(Answer::Appended { uid, .. }) = expected
+        {
+            self.skip_held_modseq(person, folder, uid);
+        }
         self.sent.push((call, expected));
     }
 
@@ -349,6 +357,9 @@ impl<'r> World<'r> {
                 Ok(Some(reply)) => return assert_eq!(Ok(reply.answer), *expected),
                 Ok(None) => {
                     self.reached.long_changes += 1;
+                    if let Operation::Change(change) = &call.request.operation {
+                        self.long_changes[person] = Some(change.clone());
+                    }
                     return (0..self.below(3)).for_each(|_| _ = self.lone.resume(PEOPLE[person]));
                 }
                 Err(Stop::Unfinished) => {

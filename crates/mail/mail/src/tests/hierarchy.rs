@@ -73,20 +73,20 @@ fn deleting_frees_the_quota_and_all_but_the_bodies_that_have_copies() {
 }
 
 #[test]
-fn a_deleted_folder_leaves_no_key_behind() {
+fn a_deleted_folder_leaves_only_the_key_of_its_uidvalidity() {
     let (mut lone, inbox) = with_folders(&[]);
     lone.fill(inbox, 3);
     let tree = lone.tree(ANN).unwrap();
-    let count_keys = |lone: &mut Lone| {
+    let all_keys = |lone: &mut Lone| {
         let keys = lone
             .read(|pages| crate::schema::records::keys(pages, tree, KeyRange::all(), usize::MAX));
-        keys.unwrap().len()
+        keys.unwrap()
     };
     // The first deletion makes the records of the account's past, and of that name's.
     lone.must(ANN, create_folder("new"));
     lone.must(ANN, copy(inbox, set(EVERY), "new", false));
     lone.must(ANN, delete_folder("new"));
-    let before = count_keys(&mut lone);
+    let mut expected = all_keys(&mut lone);
     lone.must(ANN, create_folder("new"));
     lone.must(ANN, copy(inbox, set(EVERY), "new", false));
     let new = lone.open(ANN, "new").folder.id;
@@ -94,7 +94,9 @@ fn a_deleted_folder_leaves_no_key_behind() {
     let marks = flags(Flags::DELETED, &["word"]);
     lone.must(ANN, store(new, set(2..=2), FlagEdit::Add, marks));
     lone.must(ANN, delete_folder("new"));
-    assert_eq!(count_keys(&mut lone), before);
+    expected.push([&[crate::schema::keys::VALIDITIES], &new.0.to_be_bytes()[..]].concat());
+    expected.sort();
+    assert_eq!(all_keys(&mut lone), expected);
 }
 
 #[test]

@@ -45,21 +45,28 @@ impl World<'_> {
         self.make(person, change, &uploaded);
         let is_closed = self.lone.read(|pages| Mailbox::open(pages, who).map(drop));
         self.reached.passings += u32::from(is_closed.is_err());
-        // A COPY holds the next MODSEQ of its source without using it, so mail that passes skips one.
-        if let Operation::Change(Change::Copy {
+    }
+
+    /// A COPY holds the next MODSEQ of its source without using it, so the first mail that passes skips one.
+    pub(super) fn skip_held_modseq(&mut self, person: usize, folder: &str, uid: Uid) {
+        let who = PEOPLE[person];
+        if let Some(Change::Copy {
             folder: source,
             to,
             remove: false,
             ..
-        }) = &call.request.operation
-            && let Some((_, Ok(Answer::Appended { uid, .. }))) = self.sent.last()
+        }) = &self.long_changes[person]
             && let Some(plain) = self.accounts[person].folders.get_mut(folder)
-            && is_closed.is_err()
             && plain.id == *source
             && to != folder
+            && (self
+                .lone
+                .read(|pages| Mailbox::open(pages, &address(who)).map(drop)))
+            .is_err()
         {
             plain.modseq += 1;
             plain.messages.get_mut(&uid.0).unwrap().modseq = ModSeq(plain.modseq);
+            self.long_changes[person] = None;
         }
     }
 
