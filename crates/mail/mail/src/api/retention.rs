@@ -93,7 +93,8 @@ pub enum RetentionChange {
     /// `Done`. What it has kept goes after [`super::HIDDEN_DAYS`], unless it is held again by then.
     ReleaseHold,
     /// `Appended`, with numbers that mean nothing. Gives a held account a message that it had kept in
-    /// a history that was given up.
+    /// a history that was given up. It cannot tell two restores apart, so [`super::Step::KeepAgain`]
+    /// takes its place from that step's level.
     KeepAgain {
         folder: String,
         message: Box<NewMessage>,

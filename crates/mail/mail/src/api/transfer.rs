@@ -89,8 +89,12 @@ pub enum Step {
         message: NewMessage,
         ids: PutBackIds,
     },
+    /// Like `PutBack`, but it does what [`super::RetentionChange::KeepAgain`] does.
+    /// From [`KEEP_AGAIN_LEVEL`].
+    KeepAgain { folder: String, message: NewMessage },
 }
 
+pub const KEEP_AGAIN_LEVEL: u64 = 6;
 pub const PAST_EVENTS_LEVEL: u64 = 5;
 pub const MAX_PAST_EVENTS: usize = 64;
 
@@ -192,9 +196,9 @@ impl Step {
             }
             Self::Hide { uids, .. } => (uids.len(), 0),
             Self::Unhide(ids) | Self::DestroyHidden(ids) => (ids.len(), 0),
-            Self::PutBack { message, .. } | Self::PutBackAndNote { message, .. } => {
-                (1, message.step_bytes())
-            }
+            Self::PutBack { message, .. }
+            | Self::PutBackAndNote { message, .. }
+            | Self::KeepAgain { message, .. } => (1, message.step_bytes()),
             _ => (0, 0),
         }
     }

@@ -127,7 +127,7 @@ impl Mailbox<'_> {
     }
 
     pub fn keep_again(
-        mut self,
+        &mut self,
         pages: &mut dyn WritePages,
         folder: &str,
         message: &NewMessage,

@@ -77,17 +77,20 @@ impl Transfer<'_, '_> {
                 ref message,
                 ..
             } => {
-                let tree = self.mailbox.ensure_tree(pages)?;
-                if Past::read(pages, tree)?.restorer != Some(self.id) {
-                    return Err(Stop::invalid(
-                        "a later restore of this account has taken over",
-                    ));
-                }
+                self.require_latest_restore(pages)?;
                 self.mailbox.shows_closed_folders = false;
                 let answer = self.mailbox.append(pages, folder, message)?;
                 if let Step::PutBackAndNote { ids, .. } = *step {
                     (self.mailbox).note_put_back(pages, ids, folder, self.now.timeline)?;
                 }
+                return Ok(Outcome::Answered(answer.into()));
+            }
+            Step::KeepAgain {
+                ref folder,
+                ref message,
+            } => {
+                self.require_latest_restore(pages)?;
+                let answer = self.mailbox.keep_again(pages, folder, message)?;
                 return Ok(Outcome::Answered(answer.into()));
             }
             Step::Add {
@@ -127,6 +130,16 @@ impl Transfer<'_, '_> {
             }
         }
         Ok(Outcome::Answered(Answer::Done.into()))
+    }
+
+    fn require_latest_restore(&mut self, pages: &mut dyn WritePages) -> Result<()> {
+        let tree = self.mailbox.ensure_tree(pages)?;
+        match Past::read(pages, tree)?.restorer == Some(self.id) {
+            true => Ok(()),
+            false => Err(Stop::invalid(
+                "a later restore of this account has taken over",
+            )),
+        }
     }
 
     fn begin(

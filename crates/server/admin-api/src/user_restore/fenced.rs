@@ -5,6 +5,7 @@
 
 use candor_mail::{AccountId, PutBackIds, Request, RetentionChange, Step, TransferId};
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
+use candor_mail::{KEEP_AGAIN_LEVEL, NewMessage};
 use candor_protocol::MailService;
 use candor_service::HostService;
 use candor_store::Epoch;
@@ -75,29 +76,31 @@ impl Fenced {
     pub async fn change(&self, user: &Address, change: Change) -> Result<Answer, Refusal> {
         self.ask(user, Operation::Change(change)).await
     }
+
+    fn put_back(&self, folder: String, message: NewMessage) -> Change {
+        if self.is_for_hold && self.service.level() < KEEP_AGAIN_LEVEL {
+            let message = message.into();
+            return Change::Retention(RetentionChange::KeepAgain { folder, message });
+        }
+        let step = match self.noted_as {
+            _ if self.is_for_hold => Step::KeepAgain { folder, message },
+            Some(ids) => Step::PutBackAndNote {
+                folder,
+                message,
+                ids,
+            },
+            None => Step::PutBack { folder, message },
+        };
+        let transfer = self.run;
+        Change::Transfer { transfer, step }
+    }
 }
 
 impl MailService for Fenced {
     async fn call(&self, mut request: Request) -> Result<Reply, Refusal> {
         request.incarnation = Some(self.incarnation);
         if let Operation::Change(Change::Append { folder, message }) = request.operation {
-            request.operation = Operation::Change(match self.is_for_hold {
-                true => Change::Retention(RetentionChange::KeepAgain {
-                    folder,
-                    message: message.into(),
-                }),
-                false => Change::Transfer {
-                    transfer: self.run,
-                    step: match self.noted_as {
-                        Some(ids) => Step::PutBackAndNote {
-                            folder,
-                            message,
-                            ids,
-                        },
-                        None => Step::PutBack { folder, message },
-                    },
-                },
-            });
+            request.operation = Operation::Change(self.put_back(folder, message));
         }
         self.service.call(request).await
     }
