@@ -81,4 +81,18 @@ The rings were in their first lap, and the index fitted in the cache.
 - We first counted syncs as the flushes of a loop device that the cluster had to itself. That gave 6.9 for 0.4.0, where `strace` counts 10.0 to 11.5: syncs that overlap share a flush.
 - At a fork between the two files, we first meant to take the later epoch. But a copy that failed to become active keeps that epoch's opening in its twin for long. The twin now wins only if it names a commit beyond the fork.
 - With twins in every scripted scenario, 14 of the first 275 failed. Three broke an invariant that knew no reply waiting for a checkpoint. Of the rest, those that we read punch holes that the twin now fills, or depend on one seed's timing.
-  So those scenarios stay without twins, a third of the stormy runs have them, and `twins` has its own scenarios.
+  So those scenarios at first stayed without twins, and a third of the stormy runs got them. The next section has the sequel.
+- When a full disk took a small message, we guessed that the twin had shrunk. Its length had not changed.
+
+## Twins in the scripted scenarios
+
+With twins, 11 of 356 scenarios failed. None showed a fault of the product.
+
+| scenarios | cause | now |
+|--:|---|---|
+| 5 | They spoil a record in the log, and the twin supplied it | `spoil_record` strikes both files |
+| 1 | It drops the log's writes, and the twin had them | The twin's are dropped too |
+| 1 | It fails one sync of the active's log, but an active syncs its twin | Both syncs fail |
+| 1 | It fills the disks, and a small message was still taken. The active had freed 3 MB, most likely by making its twin anew: the simulated disk is sparse, and that twin had not finished its first lap | The disks are filled a second time |
+| 1 | A copy that also reads its twin took over 1 s to open on a disk with 25 ms for each request | It waits until the copy is open |
+| 2 | At level 5 a delivery took 22.1 ms, against a limit of 22. The standby had synced after 9 ms, and no disk worked after that. The limit has no room for the coordinator, whose round trip takes up to 16 ms. Without twins, one of 72 other seeds took 22.7 ms | **Open.** They keep their limit, and run as before, without twins |

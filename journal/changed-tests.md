@@ -527,3 +527,16 @@ Not yet checked by someone else.
 | `test_names_changing_hands` migrates with `--accept-high-validities` | One of its sources has a UIDVALIDITY of 4,000,000,000, which is otherwise refused |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` expects one exact value, whether or not a skip was due | A reservation saves the skip before the count jumps, so it is no longer added afterwards |
 | The mail crate's `Trio::call` confirms an overtaken change twice, not once | A change's own reservation overtakes it too. A router confirms until its deadline |
+
+## Scripted scenarios have twins
+
+Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the-scripted-scenarios) are with the twin.
+
+| change | why, and how strict |
+|---|---|
+| Calm clusters have twins, but for two timed scenarios of `standby` | Nodes have them. Every such run takes another course from its seed |
+| `punch_log_holes`, and the holes in `forcing`, `seeds` and `timelines`, spoil the twin's record too. The lost writes in `new_or_reused_pages_*` and `a_restarted_source_whose_map_*` include the twin's | The twin would undo the fault. No assertion changed |
+| `logs_with_different_holes_are_joined` passes over damage that stays in the twin | The twin is not mended. Every other file must still be whole |
+| `passives_leave_a_leader_that_has_reopened_*`, and the same single fault in stormy runs, fail a sync of the twin too | Otherwise the active does not reopen. The limits are unchanged |
+| `disks_filled_to_the_last_byte_*` fills the disks twice | The first filling frees blocks. No assertion changed |
+| `a_patch_that_races_new_writes_*` waits up to 2 s for the passive to open | It asked a copy that was not open yet. The limit for the repair is unchanged |

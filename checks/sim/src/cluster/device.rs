@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use candor_disk::{
-    Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
-    Slowness, Throttle,
+    BLOCK_BYTES, Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request,
+    Rule, Slowness, Throttle,
 };
 use candor_replica::{DataFolderId, NodeId, NodeMemory, Placement, SavedCommit};
-use candor_store::IoId;
+use candor_store::{IoId, Position};
 use rand::RngExt;
 
 use super::Path;
@@ -21,6 +21,7 @@ use super::stand_ins::Files;
 use super::swarm::micros;
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
+use crate::store::format;
 
 const AMPLE_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -230,6 +231,35 @@ impl Cluster {
         if disk.inner().length(file).expect("memory does not fail") > offset {
             disk.flip_bit_at(file, offset)
                 .expect("memory does not fail");
+        }
+    }
+
+    /// Flips a bit of the record that starts there, in the log and, if it has the record, in the twin.
+    pub fn spoil_record(&self, node: NodeId, record: Position) {
+        const HEAD_BYTES: usize = 32;
+        let disk = self.disk(node);
+        let head = |file, offset: u64| {
+            let skipped = offset as usize % BLOCK_BYTES;
+            let blocks = format::read(disk.inner(), file, offset - skipped as u64, BLOCK_BYTES);
+            Vec::from_iter(blocks.iter().copied().skip(skipped).take(HEAD_BYTES))
+        };
+        let (log, twin) = (self.file(FileKind::Log), self.file(FileKind::Twin));
+        let in_log = record.0 % self.swarm.config.log_bytes;
+        let twin_bytes = disk.inner().length(twin).expect("memory does not fail");
+        let in_twin = (record.0.checked_rem(twin_bytes))
+            .filter(|&in_twin| head(twin, in_twin) == head(log, in_log));
+        for (file, offset) in [(log, Some(in_log)), (twin, in_twin)] {
+            if let Some(offset) = offset {
+                disk.flip_bit_at(file, offset)
+                    .expect("memory does not fail");
+            }
+        }
+    }
+
+    /// The twin's fails too, since an active syncs its log for a commit only when that has failed.
+    pub fn fail_next_sync_of_log(&self, node: NodeId) {
+        for kind in [FileKind::Twin, FileKind::Log] {
+            (self.disk(node)).script(Rule::new(Fault::SyncError, self.file(kind)));
         }
     }
 

@@ -355,7 +355,7 @@ impl Cluster {
     /// Kills every node, and spoils up to two committed records that each needs for its recovery.
     /// No record is spoiled twice. Returns how many were.
     pub fn punch_log_holes(&mut self) -> usize {
-        let (config, mut spoiled) = (self.swarm.config, Vec::<Position>::new());
+        let mut spoiled = Vec::<Position>::new();
         for node in self.copies() {
             let store = self.nodes[node].replica().map(|replica| replica.store());
             let needed = store.map(|store| (store.checkpoint().position, store.durable()));
@@ -366,9 +366,7 @@ impl Cluster {
             for _ in 0..records.len().min(2) {
                 let record = records.swap_remove(self.random.random_range(0..records.len()));
                 self.story(format_args!("hole in the log of {node} at {record}"));
-                let (disk, offset) = (&self.nodes[node].device.disk, record.0 % config.log_bytes);
-                disk.flip_bit_at(config.file(FileKind::Log), offset)
-                    .expect("memory does not fail");
+                self.spoil_record(node, record);
                 spoiled.push(record);
             }
         }

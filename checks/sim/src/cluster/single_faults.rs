@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use candor_disk::{Fault, FaultRates, FileKind, Rule};
+use candor_disk::{Fault, FaultRates};
 use candor_replica::NodeId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -108,8 +108,7 @@ impl Cluster {
             }
             SingleFault::ReopenedWithoutCoordinator => {
                 self.cut_off_coordinator(victim);
-                let rule = Rule::new(Fault::SyncError, self.file(FileKind::Log));
-                self.disk(victim).script(rule);
+                self.fail_next_sync_of_log(victim);
             }
             SingleFault::UnnoticedRestore => self.restore_unnoticed(passives[0]),
             SingleFault::DeadCoordinator => {

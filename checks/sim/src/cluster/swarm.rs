@@ -76,6 +76,7 @@ impl Swarm {
                 log_bytes: MIN_LOG_BYTES,
                 checkpoint_interval: Duration::from_secs(10),
                 reads_back: true,
+                has_twin: true,
                 next_free_pages: Some(candor_mail::next_free_pages),
                 ..Config::new(DatabaseId(1), Identity(random.random()))
             },
@@ -167,7 +168,7 @@ impl Swarm {
             level: candor_mail::LEVEL,
             upgrades: false,
         };
-        // A twin fills holes in the log, which the other runs leave to the peers.
+        // A twin makes up for many lies about the log, which the other runs leave to the peers.
         swarm.config.has_twin = swarm.config.identity.0[2].is_multiple_of(3);
         if swarm.config.identity.0[12].is_multiple_of(5) {
             swarm.level = 5;

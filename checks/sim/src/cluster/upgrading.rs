@@ -29,6 +29,15 @@ impl Cluster {
         })
     }
 
+    /// The same, but unlike a node's, its logs have no twins.
+    pub fn calm_at_level_5_without_twins(seed: u64) -> Self {
+        Self::settled(seed, |random| {
+            let mut swarm = Swarm::calm(random);
+            (swarm.level, swarm.config.has_twin) = (5, false);
+            swarm
+        })
+    }
+
     /// For a cluster that has not run yet. Its commits then rest on two disks throughout.
     pub fn stay_at_level_5(&mut self) {
         self.swarm.upgrades = false;

@@ -142,15 +142,6 @@ impl Cluster {
         Self::settled(seed, |random| Swarm::calm(random).with_short_lived_log())
     }
 
-    /// A calm cluster whose logs have twins, as a node's do.
-    pub fn calm_with_twins(seed: u64) -> Self {
-        Self::settled(seed, |random| {
-            let mut swarm = Swarm::calm(random);
-            swarm.config.has_twin = true;
-            swarm
-        })
-    }
-
     /// A calm cluster before its first activation.
     pub fn unsettled(seed: u64) -> Self {
         Self::new(seed, Swarm::calm)

@@ -1,5 +1,6 @@
 //! Copies that die, hang, forget or are cut off, and a coordinator that does the same.
 
+use candor_disk::FileKind;
 use candor_replica::{NodeId, RoleName, WaitReason};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::Position;
@@ -207,7 +208,10 @@ fn logs_with_different_holes_are_joined() {
         for node in NODES {
             let runs = cluster.replica(node).store().runs_from(Position::START);
             assert!(runs[0].end >= committed);
-            assert_eq!(cluster.disk(node).ledger().damaged_files(), []);
+            // The twin is not mended. The next checkpoint makes its records needless.
+            let mut damaged = cluster.disk(node).ledger().damaged_files();
+            damaged.retain(|it| it.kind != FileKind::Twin);
+            assert_eq!(damaged, []);
         }
         assert_eq!(cluster.count(Path::Seeding), 0);
     });

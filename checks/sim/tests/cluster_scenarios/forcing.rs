@@ -208,13 +208,11 @@ fn log_that_every_copy_has_lost_is_not_missed_again_at_a_restart() {
         cluster.set_load(false);
         cluster.run_for(2 * SECOND);
         cluster.save(&NODES);
-        let store = cluster.replica(active).store();
-        let (hole, ring) = (store.end().position, store.config().log_bytes);
+        let hole = cluster.replica(active).store().end().position;
         (0..30).for_each(|_| _ = cluster.deliver(active).unwrap());
         cluster.run_for(PROMPT);
         for node in NODES {
-            let log = cluster.file(FileKind::Log);
-            cluster.disk(node).flip_bit_at(log, hole.0 % ring).unwrap();
+            cluster.spoil_record(node, hole);
         }
         restart_all(cluster);
         let loss = await_loss(cluster);

@@ -61,6 +61,8 @@ fn disks_filled_to_the_last_byte_restart_repair_and_delete() {
             cluster.deliver_to(through, COLD, MESSAGE_BYTES).unwrap();
         }
         leave_free(cluster, &NODES, 0);
+        // A twin that found no room for a write has been made anew, and that has freed its blocks.
+        leave_free(cluster, &NODES, 0);
         assert_eq!(cluster.deliver(through), None);
         assert_all_writes_are_taken(cluster);
         (cluster.disk(active).flip_bit_at(pages, MIB)).unwrap();

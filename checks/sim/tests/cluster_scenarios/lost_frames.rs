@@ -1,6 +1,6 @@
 //! A link stays up and loses a frame, as it does when its queue is full.
 
-use candor_disk::{Fault, FaultRates, FileKind, Rule};
+use candor_disk::{Fault, FaultRates, FileKind};
 use candor_replica::NodeId;
 use candor_sim::cluster::{Cluster, Path};
 
@@ -43,8 +43,7 @@ fn passives_that_miss_closed_still_leave_their_dead_leader() {
 fn passives_leave_a_leader_that_has_reopened_and_cannot_reach_the_coordinator() {
     scenario(|cluster, [active, passives @ ..]| {
         cluster.cut_off_coordinator(active);
-        let rule = Rule::new(Fault::SyncError, cluster.file(FileKind::Log));
-        cluster.disk(active).script(rule);
+        cluster.fail_next_sync_of_log(active);
         let has_reopened =
             |it: &Cluster| it.count(Path::CopyReopened) > 0 && it.status(active).is_some();
         close_unheard(cluster, active, &passives, has_reopened);

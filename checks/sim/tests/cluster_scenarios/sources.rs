@@ -175,11 +175,11 @@ fn a_source_that_lost_the_same_writes_is_refused_counted_and_itself_repaired() {
 
 #[test]
 fn a_restarted_source_whose_map_lost_the_writes_too_is_not_believed() {
-    use FileKind::{Log, MapA, MapB, Pages, Root};
+    use FileKind::{Log, MapA, MapB, Pages, Root, Twin};
     let losses: [&[_]; 3] = [
         &[Pages, MapA, MapB],
         &[Pages, MapA, MapB, Root],
-        &[Pages, MapA, MapB, Root, Log],
+        &[Pages, MapA, MapB, Root, Log, Twin],
     ];
     for files in losses {
         scenario(|cluster, [active, stale, good]| {

@@ -17,6 +17,12 @@ fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + std::panic::RefUnwindSa
     (0..SEEDS).for_each(|seed| scenario_in(Cluster::calm_at_level_5, seed, &script));
 }
 
+/// [`WITH_A_DETOUR`] leaves no room for the slowest answers of the coordinator, which saves the position.
+/// One seed in dozens draws those, with twins or without: journal/a-twin-on-one-disk.md.
+fn timed_scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + std::panic::RefUnwindSafe) {
+    (0..SEEDS).for_each(|seed| scenario_in(Cluster::calm_at_level_5_without_twins, seed, &script));
+}
+
 /// Delivers until one passive is being left behind. Returns the other.
 fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> NodeId {
     for _ in 0..100 {
@@ -32,7 +38,7 @@ fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> N
 #[test]
 fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
     for harm in HARMS {
-        scenario(|cluster, nodes| {
+        timed_scenario(|cluster, nodes| {
             cluster.set_load(false);
             cluster.run_for(SECOND);
             let first = find_the_first(cluster, nodes);
@@ -47,7 +53,7 @@ fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
 #[test]
 fn an_alarm_sends_the_standby_what_was_held_back_from_it() {
     for harm in HARMS {
-        scenario(|cluster, nodes| {
+        timed_scenario(|cluster, nodes| {
             cluster.set_load(false);
             cluster.run_for(SECOND);
             // A tick sends everything too, so the harm must come just after one. It shows in that

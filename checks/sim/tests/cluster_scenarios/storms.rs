@@ -203,6 +203,8 @@ fn race(cluster: &mut Cluster, passive: NodeId) -> bool {
     for node in NODES {
         cluster.slow_disk(node, PROMPT / 2);
     }
+    // It has both the log and the twin to read from that slow disk.
+    assert!(cluster.run_until(2 * SECOND, |it| it.status(passive).is_some()));
     cluster.run_for(SECOND);
     cluster.start_verification(passive);
     let has_raced = await_change_of_pending_page(cluster, passive);

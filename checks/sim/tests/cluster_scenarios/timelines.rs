@@ -287,11 +287,9 @@ fn interrupt_a_forcing_that_cut_at_a_hole() -> (Cluster, NodeId) {
         (node, hole)
     });
     cluster.run_for(PROMPT);
-    let ring = cluster.replica(first).store().config().log_bytes;
     for (node, hole) in holes {
         cluster.kill(node);
-        let log = cluster.file(candor_disk::FileKind::Log);
-        cluster.disk(node).flip_bit_at(log, hole.0 % ring).unwrap();
+        cluster.spoil_record(node, hole);
     }
     [first, stale].into_iter().for_each(|it| cluster.start(it));
     cluster.run_for(4 * SECOND);

@@ -10,7 +10,7 @@ use crate::damage::*;
 
 /// The script is given the active, and a passive.
 fn run(seed: u64, script: impl Fn(&mut Cluster, [NodeId; 2])) {
-    let mut cluster = Cluster::calm_with_twins(seed);
+    let mut cluster = Cluster::calm(seed);
     let active = cluster.active().unwrap();
     let passive = NODES.into_iter().find(|&it| it != active).unwrap();
     script(&mut cluster, [active, passive]);

@@ -120,9 +120,11 @@ fn new_or_reused_pages_from_beyond_the_log_make_the_database_wait() {
                 cluster.run_for(2 * SECOND);
             }
             let pages = |it: &Cluster| it.replica(active).store().page_count();
-            let (log, before) = (cluster.file(FileKind::Log), pages(cluster));
+            let before = pages(cluster);
             for node in [active, acker] {
-                (cluster.disk(node)).script(Rule::new(Fault::Drop, log).times(u64::MAX));
+                for file in [FileKind::Log, FileKind::Twin].map(|kind| cluster.file(kind)) {
+                    (cluster.disk(node)).script(Rule::new(Fault::Drop, file).times(u64::MAX));
+                }
             }
             let bytes = if reuses_pages { LONG / 4 } else { 2 * LONG };
             cluster.deliver_to(active, COLD + 1, bytes).unwrap();

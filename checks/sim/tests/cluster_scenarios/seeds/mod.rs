@@ -4,7 +4,6 @@ mod bulk;
 
 use std::time::Duration;
 
-use candor_disk::FileKind;
 use candor_replica::{NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::MIN_LOG_BYTES;
@@ -50,7 +49,7 @@ fn seed_logs_with_holes(absence: Duration) {
         assert!(cluster.replica(first).store().checkpoint().position <= records[1]);
         NODES.into_iter().for_each(|node| cluster.kill(node));
         for (node, record) in [(first, records[1]), (second, records[2])] {
-            rot(cluster, node, FileKind::Log, record.0 % MIN_LOG_BYTES);
+            cluster.spoil_record(node, record);
         }
 
         cluster.start(seeded);
