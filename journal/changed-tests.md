@@ -540,3 +540,4 @@ Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the
 | `passives_leave_a_leader_that_has_reopened_*`, and the same single fault in stormy runs, fail a sync of the twin too | Otherwise the active does not reopen. The limits are unchanged |
 | `disks_filled_to_the_last_byte_*` fills the disks twice | The first filling frees blocks. No assertion changed |
 | `a_patch_that_races_new_writes_*` waits up to 2 s for the passive to open | It asked a copy that was not open yet. The limit for the repair is unchanged |
+| `test_spellings` expects 550 for a spelling that is not in use, where it expected delivery. Its Postfix asks the policy too | [No mail follows a spelling note any more](spelling-notes.md). Not yet checked by someone else |

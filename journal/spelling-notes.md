@@ -14,16 +14,17 @@ A note is an alias record that names a spelling, and no account. So it needs no 
 Several spellings of one key take the numbers 0, 1 and so on, by the swap that aliases already use. No collision need be refused.
 
 **The other half.** I first meant the policy service to refuse `strasse@`, since it alone sees the exact address. But an operator may have a Postfix alias from `strasse@` to `straße@`, which that would break, and the map may be used alone.
-So LMTP follows the notes too. An exact address always wins, and mail for a spelling that could mean two accounts is refused.
-At first that had a price: once `weiss@` was deleted, its mail went to `weiß@`, who may be another person. So LMTP now asks whether an account has had the given spelling, and bounces the mail if so.
-That costs one more read, and only for mail that goes by another spelling. A removed alias leaves no record, so its mail can still go to the other spelling.
+So I had LMTP follow the notes too, and that was wrong. Once `weiss@` was deleted, its mail went to `weiß@`, who may be another person.
+Asking whether an account had had the spelling mended only that case, since a removed alias leaves no record. A record of removed aliases would still miss those removed under 0.4.0, and an address that a sender has mistyped.
+Now no mail follows a note, and the policy refuses the other spellings. An alias in Postfix between two spellings must become one in Candor. With the map alone, such mail bounces as it did in 0.4.0.
 
 **Accounts that exist.** `upgrade finish` lists all addresses, 64 databases at a time, and saves the notes before it raises the level. New nodes save notes at level 5 too, so no address can slip between the two.
-Until then the old guessing stays, in `lmtp/level_5_spellings.rs`: without it a rolling upgrade would bounce mail that 0.4.0 took.
+The map still guesses as well, in `lmtp/guessed_spellings.rs`, so that it never denies an address that 0.4.0 found: neither in a rolling upgrade, nor when a note has been undone. An unknown key therefore costs the reads of both ways.
 
 **After a forcing or a restore.** A note and its address are most often in two databases. While the note's is in doubt, the key gets "try again". `confirm-accounts` then makes the same pass, once for all the databases that are in doubt.
 It cannot wait for databases that are offline, since an operator forces one at a time, so the node goes on trying those in the background.
 
-**Left open.** If that node restarts first, and the offline database returns without a forcing, a note that was undone stays missing. Neither pass was timed on a large fleet.
+**Left open.** If that node restarts first, and the offline database returns without a forcing, a note that was undone stays missing. The map then denies a rare mixture that guessing misses.
+To answer "try again" instead, etcd would have to keep which databases the pass still lacks. That is not built. Neither pass was timed on a large fleet.
 
 **Tests.** `test_spellings`, with the real Postfix.

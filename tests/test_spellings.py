@@ -1,4 +1,4 @@
-"""Postfix folds `weiß@` to `weiss@` before it asks whether that exists. What it then accepts must be delivered."""
+"""Postfix folds `weiß@` to `weiss@` before it asks whether that exists. No mail may reach another spelling."""
 
 import contextlib
 import shutil
@@ -24,14 +24,17 @@ class WithPostfix:
         for address in addresses:
             self.cluster.command("user add", address, "--password", PASSWORD).check_returncode()
 
-    def start_postfix(self):
+    def start_postfix(self, with_policy=True):
         node, port = self.cluster.living(), f"127.0.0.1:{claim_ports()}"
         config = Path(node.entry["config"])
         config.write_text(config.read_text().replace("[listen]", f'[listen]\nlookups = "{port}"'))
         node.kill()
         node.start()
         self.cluster.wait_healthy()
-        self.postfix = Postfix(self, [node], virtual_mailbox_maps=f"socketmap:inet:{port}:recipients")
+        settings = {"virtual_mailbox_maps": f"socketmap:inet:{port}:recipients"}
+        if with_policy:
+            settings["smtpd_recipient_restrictions"] = f"check_policy_service inet:{port}"
+        self.postfix = Postfix(self, [node], **settings)
 
     def send(self, recipient):
         """Postfix's reply to RCPT. Mail that it accepts has been delivered when this returns."""
@@ -54,9 +57,11 @@ class Spellings(WithPostfix, ClusterCase):
         self.add(MIXED, SHARP, MANY, "weiss@example.test")
         self.cluster.command("alias add", "groß@example.test", MIXED).check_returncode()
         self.start_postfix()
-        for user in ("\ufb01fi", "fifi+news", "groß", "Straße", "strasse", MANY.split("@")[0], "weiß"):
+        for user in ("\ufb01fi", "\ufb01fi+news", "groß", "Straße", MANY.split("@")[0], "weiss"):
             self.assertEqual(self.send(f"{user}@example.test"), 250, user)
-        self.assertEqual([self.count(it) for it in (MIXED, SHARP, MANY, "weiss@example.test")], [3, 2, 1, 1])
+        for user in ("fifi+news", "gross", "strasse", "weiß"):
+            self.assertEqual(self.send(f"{user}@example.test"), 550, user)
+        self.assertEqual([self.count(it) for it in (MIXED, SHARP, MANY, "weiss@example.test")], [3, 1, 1, 1])
         self.assertEqual(self.cluster.command("alias list").stdout.count("@"), 2)
 
         self.cluster.living().admin("DELETE", f"/v1/users/{quote(SHARP)}")
@@ -86,8 +91,26 @@ class Spellings(WithPostfix, ClusterCase):
             self.assertEqual(lmtp.code_for(b"MAIL FROM:<> SMTPUTF8"), 250)
             recipients = [*gone, "strasse+news@example.test", "\u017ftrasse@example.test"]
             codes = [lmtp.code_for(f"RCPT TO:<{it}>".encode()) for it in recipients]
-        # No account has had the last spelling.
-        self.assertEqual(codes, [550, 550, 550, 250])
+        self.assertEqual(codes, [550] * 4)
+
+    def test_mail_for_a_removed_alias_or_former_name_reaches_nobody_with_another_spelling(self):
+        self.start(databases=3, users=1)
+        alias, former, owner = "weiss@example.test", "strasse@example.test", "owner@example.test"
+        others = ["weiß@example.test", SHARP]
+        self.add("first@example.test", *others)
+        # An account keeps its first address. Only a name in between can be given up.
+        self.cluster.command("user rename", "first@example.test", former).check_returncode()
+        self.cluster.command("user rename", former, owner).check_returncode()
+        self.cluster.command("alias add", alias, owner).check_returncode()
+        self.start_postfix(with_policy=False)
+        self.assertEqual([self.send(it) for it in (alias, former)], [250, 250])
+        for address in (alias, former):
+            self.cluster.command("alias delete", address).check_returncode()
+            # The map alone cannot tell the spellings apart, so Postfix takes the mail and bounces it.
+            self.assertEqual(self.send(address), 250)
+        self.assertEqual([self.count(it) for it in (owner, *others)], [2, 0, 0])
+        self.assertEqual([self.send(it) for it in others], [250, 250])
+        self.assertEqual([self.count(it) for it in others], [1, 1])
 
 
 class Upgrade(WithPostfix, Steps, ClusterCase):
@@ -107,7 +130,7 @@ class Upgrade(WithPostfix, Steps, ClusterCase):
 
         self.assertEqual(code_for_another_spelling(), 550)
         self.finish()
-        self.assertEqual(code_for_another_spelling(), 250)
+        self.assertEqual((code_for_another_spelling(), self.send("strasse@example.test")), (550, 550))
         self.assertEqual([self.send(it) for it in (SHARP, MIXED)], [250, 250])
         self.assertEqual([self.count(it) for it in (SHARP, MIXED)], [2, 1])
 

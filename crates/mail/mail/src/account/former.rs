@@ -121,10 +121,6 @@ pub(crate) fn erase(pages: &mut dyn WritePages, address: &Address) -> Result<()>
     records::delete(pages, graveyard::TREE, &graveyard::former_key(address))
 }
 
-pub(crate) fn exists(pages: &mut dyn ReadPages, address: &Address) -> Result<bool> {
-    Ok(find(pages, address)?.is_some())
-}
-
 pub(crate) fn spent(pages: &mut dyn ReadPages, address: &Address) -> Result<Spent> {
     Ok(find(pages, address)?.map(|it| it.spent).unwrap_or_default())
 }

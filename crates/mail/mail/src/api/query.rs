@@ -158,6 +158,4 @@ pub enum Query {
     Fits { bytes: u64 },
     /// `Timeline`, with that piece of the undone orders. From level 6 on.
     Timeline { piece: Option<u32> },
-    /// `Seen`: whether a deleted account has had the address, or a renamed one has given it up. From level 6 on.
-    HadAccount,
 }

@@ -340,9 +340,6 @@ pub enum Refusal {
     /// receipt, so it holds for every sending.
     #[error("the mailbox was too busy to begin the change")]
     FoundBusy,
-    /// Never crosses a link. Only an LMTP recipient gets it.
-    #[error("the address is not in use, and it is not certain which account is meant")]
-    AmbiguousAddress,
 }
 
 impl Refusal {

@@ -69,7 +69,6 @@ pub(crate) fn query(
         }
         &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
         &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
-        Query::HadAccount => Answer::Seen(crate::account::former::exists(pages, address)?),
         Query::ShownValidities => {
             Answer::ShownValidities(name_changes::shown(pages, address, timeline)?)
         }

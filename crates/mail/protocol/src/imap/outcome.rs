@@ -101,7 +101,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::OnlyParent => "HASCHILDREN",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",
         Refusal::OverQuota => "OVERQUOTA",
-        Refusal::Invalid(_) | Refusal::AmbiguousAddress => "CANNOT",
+        Refusal::Invalid(_) => "CANNOT",
         Refusal::OverLimit(_) => "LIMIT",
     }
 }

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Buf;
+use candor_mail::Refusal;
 use tokio::time::Instant;
 
 use super::admission::{self, PATIENCE_WITH_OTHERS};
 use super::command::{number, split_at_byte, unquoted};
 use super::connection::{Connection, Ending};
 use super::recipient::likely_account;
+use super::spellings::{self, Search};
 use super::{Settings, reply::Reply};
 use crate::{MailService, Patience, Transport};
 
@@ -98,9 +100,10 @@ impl<T: Transport, S: MailService> Session<T, S> {
             self.put_netstring("PERM The only map is called recipients");
             return Ok(());
         };
-        match rcpt_reply(&self.service, &self.settings, unquoted(key), 0).await {
-            // Postfix has folded the key, so an ambiguous one may stand for an exact address.
-            Reply::RECIPIENT_OK | Reply::OVER_QUOTA | Reply::AMBIGUOUS => {
+        let search = Search::NotedAndGuessed;
+        match rcpt_reply(&self.service, &self.settings, unquoted(key), 0, search).await {
+            // Postfix has folded the key, so it may stand for the other spelling.
+            Reply::RECIPIENT_OK | Reply::OVER_QUOTA | Reply::SPELLED_OTHERWISE => {
                 self.put_netstring("OK exists")
             }
             Reply::NO_SUCH_USER => self.put_netstring("NOTFOUND "),
@@ -119,7 +122,9 @@ impl<T: Transport, S: MailService> Session<T, S> {
             let line = line.strip_suffix(b"\r").unwrap_or(&line);
             match split_at_byte(line, b'=') {
                 _ if line.is_empty() && is_policy => {
-                    let reply = rcpt_reply(&self.service, &self.settings, address, bytes).await;
+                    let reply =
+                        rcpt_reply(&self.service, &self.settings, address, bytes, Search::Noted)
+                            .await;
                     self.put_action(match reply {
                         // It may be one of Postfix's aliases, or in another domain.
                         Reply::NO_SUCH_USER => NO_OBJECTION,
@@ -150,11 +155,13 @@ impl<T: Transport, S: MailService> Session<T, S> {
 }
 
 /// Takes the steps of a RCPT that is its message's only one. `None` is an address that is not UTF-8.
+/// Where RCPT would say that there is no such user, this tells whether another spelling is in use.
 async fn rcpt_reply(
     service: &impl MailService,
     settings: &Settings,
     address: Option<String>,
     message_bytes: u64,
+    search: Search,
 ) -> Reply {
     let Some(address) = address else {
         return Reply::NO_SUCH_USER;
@@ -164,17 +171,24 @@ async fn rcpt_reply(
     let refused = admission::admit(&mut pass, service, likely.as_slice()).await;
     match admission::find(service, settings, &address, message_bytes, &refused).await {
         Ok(_) => Reply::RECIPIENT_OK,
+        Err(Refusal::NoSuchAccount) => {
+            match spellings::is_another_in_use(service, settings, &address, search).await {
+                Ok(true) => Reply::SPELLED_OTHERWISE,
+                Ok(false) => Reply::NO_SUCH_USER,
+                Err(refusal) => Reply::from(&refusal),
+            }
+        }
         Err(refusal) => Reply::from(&refusal),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use candor_mail::{Address, Alias, Answer, Refusal, Request};
+    use candor_mail::{Address, Alias, Answer, Request};
 
     use super::*;
 
-    /// Refuses so for two addresses. The second has a spelling note. Any other address has no account.
+    /// Refuses so for three addresses. Only the second has a spelling note. Any other address has no account.
     #[derive(Clone)]
     struct Refusing(Refusal);
 
@@ -186,7 +200,7 @@ mod tests {
                 return Ok(candor_mail::Reply::new(answer, None));
             }
             Err(match request.account.as_str() {
-                "ann+news@x.test" | "hess.weiß@straße.test" => self.0.clone(),
+                "ann+news@x.test" | "hess.weiß@straße.test" | "groß@x.test" => self.0.clone(),
                 _ => Refusal::NoSuchAccount,
             })
         }
@@ -202,6 +216,19 @@ mod tests {
             let stream = tokio::io::join(input.as_bytes(), &mut output);
             serve(stream, Default::default(), Refusing(Refusal::OverQuota)).await;
             assert!(String::from_utf8(output).unwrap().contains(answer), "{key}");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_ordinary_spelling_that_lacks_its_note_is_not_denied() {
+        for (refusal, answer) in [
+            (Refusal::OverQuota, ":OK "),
+            (Refusal::Unavailable, ":TEMP "),
+        ] {
+            let mut output = Vec::new();
+            let stream = tokio::io::join(&b"23:recipients gross@x.test,"[..], &mut output);
+            serve(stream, Default::default(), Refusing(refusal)).await;
+            assert!(String::from_utf8(output).unwrap().contains(answer));
         }
     }
 

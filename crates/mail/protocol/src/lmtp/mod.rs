@@ -5,7 +5,7 @@ mod command;
 pub(crate) mod connection;
 mod data;
 mod filing;
-mod level_5_spellings;
+mod guessed_spellings;
 pub mod lookups;
 mod recipient;
 mod recording;

@@ -7,7 +7,7 @@ use candor_mail::{
     Address, Answer, INBOX, Incarnation, Namespace, Operation, Query, Refusal, Request,
 };
 
-use super::{Settings, spellings};
+use super::Settings;
 use crate::MailService;
 use crate::filter::Held;
 
@@ -80,7 +80,7 @@ impl Found {
 impl Recipient {
     /// The longest name that is an account's or an alias wins, so `a+b` keeps its mail, and that of `a+b+c`,
     /// from `a`. Each name lives in a database of its own. If one can't be asked, the mail must
-    /// wait, since the next name is somebody else's. Only if no name is in use do other spellings count.
+    /// wait, since the next name is somebody else's.
     pub async fn find(
         service: &impl MailService,
         settings: &Settings,
@@ -88,31 +88,12 @@ impl Recipient {
         message_bytes: u64,
     ) -> Result<Self, Refusal> {
         let named_at = Instant::now();
-        // This keeps a detail from bringing into a header what could break it.
-        let plain = address.replace(is_only_for_details, "_");
-        plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
-        let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
-        let cuts = local.rmatch_indices(|it| settings.delimiters.contains(it));
-        // Each with how it was given, and with the detail that is left.
-        let names = [local.len()]
-            .into_iter()
-            .chain(cuts.map(|it| it.0))
-            .filter_map(|at| {
-                let given = format!("{}@{domain}", &local[..at]);
-                Some((given.parse::<Address>().ok()?, given, &local[at..]))
-            });
-        for is_exact in [true, false] {
-            for (name, given, detail) in names.clone() {
-                let found = match is_exact {
-                    true => find_with_room(service, &name, message_bytes).await?,
-                    false => Box::pin(find_by_spelling(service, &name, message_bytes)).await?,
-                };
-                if let Some(found) = found {
-                    let base = (&name, spell(&name, &given));
-                    return found
-                        .into_recipient(service, settings, base, detail, named_at)
-                        .await;
-                }
+        for (name, given, detail) in names(settings, address)? {
+            if let Some(found) = find_with_room(service, &name, message_bytes).await? {
+                let base = (&name, spell(&name, &given));
+                return found
+                    .into_recipient(service, settings, base, detail, named_at)
+                    .await;
             }
         }
         Err(Refusal::NoSuchAccount)
@@ -152,6 +133,24 @@ impl Recipient {
             |it: &String| it.len() <= MAX_TRACED_BYTES && (it.is_ascii() || !self.name.is_ascii());
         quoted(own.filter(fits).as_ref().unwrap_or(&self.name))
     }
+}
+
+/// The names that an address may stand for, the longest first. Each comes with how it was given,
+/// and with the detail that is left.
+pub(super) fn names<'a>(
+    settings: &'a Settings,
+    address: &'a str,
+) -> Result<impl Iterator<Item = (Address, String, &'a str)>, Refusal> {
+    // This keeps a detail from bringing into a header what could break it.
+    let plain = address.replace(is_only_for_details, "_");
+    plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
+    let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
+    let cuts = local.rmatch_indices(move |it| settings.delimiters.contains(it));
+    let ends = [local.len()].into_iter().chain(cuts.map(|it| it.0));
+    Ok(ends.filter_map(move |at| {
+        let given = format!("{}@{domain}", &local[..at]);
+        Some((given.parse().ok()?, given, &local[at..]))
+    }))
 }
 
 fn with_detail(address: &str, detail: &str) -> String {
@@ -194,36 +193,14 @@ fn spell(account: &Address, given: &str) -> String {
     }
 }
 
-/// The one account that has another spelling of the address. Postfix has accepted the mail for that.
-async fn find_by_spelling(
-    service: &impl MailService,
-    address: &Address,
-    message_bytes: u64,
-) -> Result<Option<Found>, Refusal> {
-    let mut in_use = Vec::new();
-    for spelling in spellings::others(service, address).await? {
-        match find_with_room(service, &spelling, message_bytes).await {
-            Err(refusal) if refusal != Refusal::OverQuota => return Err(refusal),
-            found => in_use.extend(found.transpose()),
-        }
+/// Whether an account, or an alias of one, has exactly this name.
+pub(super) async fn is_in_use(service: &impl MailService, name: &Address) -> Result<bool, Refusal> {
+    match find_with_room(service, name, 0).await {
+        Ok(found) => Ok(found.is_some()),
+        Err(Refusal::OverQuota) => Ok(true),
+        Err(Refusal::NoSuchAccount) => Ok(false),
+        Err(refusal) => Err(refusal),
     }
-    let account_of = |it: &Result<Found, _>| it.as_ref().ok().map(|it| it.account.clone());
-    if in_use
-        .iter()
-        .any(|it| account_of(it) != account_of(&in_use[0]))
-    {
-        return Err(Refusal::AmbiguousAddress);
-    }
-    let found = in_use.pop().transpose()?;
-    if found.is_some() && spellings::may_have_had_account(service, address).await? {
-        return Err(Refusal::AmbiguousAddress);
-    }
-    // To its scripts and its trace fields, the address is one of its aliases.
-    let as_alias = |found| Found {
-        has_aliases: true,
-        ..found
-    };
-    Ok(found.map(as_alias))
 }
 
 /// An account without room is an error. Saving the message weighs it again, exactly.

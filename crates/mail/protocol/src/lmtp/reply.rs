@@ -39,7 +39,7 @@ impl Reply {
     pub const HAVE_TLS: Self = Self("503 5.5.1 TLS is already active");
     pub const UNKNOWN_PARAMETER: Self = Self("555 5.5.4 Unsupported parameter");
 
-    pub const AMBIGUOUS: Self =
+    pub const SPELLED_OTHERWISE: Self =
         Self("550 5.1.4 No user has exactly this address; check its spelling");
     pub const NO_SUCH_USER: Self = Self("550 5.1.1 No such user");
     pub const OVER_QUOTA: Self = Self("552 5.2.2 The mailbox is over its quota");
@@ -56,7 +56,6 @@ impl From<&Refusal> for Reply {
     fn from(refusal: &Refusal) -> Self {
         match refusal {
             Refusal::NoSuchAccount => Self::NO_SUCH_USER,
-            Refusal::AmbiguousAddress => Self::AMBIGUOUS,
             Refusal::OverQuota => Self::OVER_QUOTA,
             Refusal::OverLimit(_) => Self::MAILBOX_AT_LIMIT,
             Refusal::AccountsInDoubt => Self::IN_DOUBT,

@@ -1,46 +1,61 @@
 //! Finds the addresses that Postfix takes for the same as a given one, such as `weiß@` for `weiss@`.
+//! Only Postfix's lookups use this. No mail goes to another spelling, which may be another person's.
 
 use candor_mail::{Address, Answer, Operation, Query, Refusal, SPELLING_NOTES_LEVEL};
 
-use super::level_5_spellings::guesses;
+use super::guessed_spellings::guesses;
+use super::{Settings, recipient};
 use crate::MailService;
 
-/// Some of them may not be in use.
-pub(super) async fn others(
+#[derive(Clone, Copy)]
+pub(super) enum Search {
+    Noted,
+    /// Costs more reads. It is for the map, whose denial refuses mail even if a note is only missing.
+    NotedAndGuessed,
+}
+
+/// Whether another spelling of the address, with or without its detail, is in use.
+pub(super) async fn is_another_in_use(
     service: &impl MailService,
-    given: &Address,
-) -> Result<Vec<Address>, Refusal> {
-    if !given.may_have_other_spellings() {
-        return Ok(Vec::new());
-    }
-    let mut found = Vec::from_iter(given.folded());
-    if service.level() < SPELLING_NOTES_LEVEL {
-        let guessed = found.iter().flat_map(|it| guesses(it.to_string()));
-        found = guessed.filter_map(|it| it.parse().ok()).collect();
-    } else {
-        for place in given.spelling_notes() {
-            match service
-                .ask(&place, Operation::Query(Query::Recipient))
-                .await
-            {
-                Ok(Answer::Alias(note)) => found.push(note.account),
-                Ok(_) => {}
-                Err(Refusal::NoSuchAccount) => break,
-                Err(refusal) => return Err(refusal),
+    settings: &Settings,
+    address: &str,
+    search: Search,
+) -> Result<bool, Refusal> {
+    for (name, ..) in recipient::names(settings, address)? {
+        if !name.may_have_other_spellings() {
+            continue;
+        }
+        let mut others = noted(service, &name).await?;
+        others.extend(name.folded());
+        if let (Search::NotedAndGuessed, Some(key)) = (search, name.folded()) {
+            let guessed = guesses(key.to_string()).into_iter();
+            others.extend(guessed.filter_map(|it| it.parse::<Address>().ok()));
+        }
+        for other in others.iter().filter(|&it| *it != name) {
+            if recipient::is_in_use(service, other).await? {
+                return Ok(true);
             }
         }
     }
-    found.retain(|it| it != given);
-    Ok(found)
+    Ok(false)
 }
 
-/// Whether mail for an address that is not in use may be meant for an account that once had it.
-/// That mail must not reach someone else. Below level 6 the database may be unable to tell.
-pub(super) async fn may_have_had_account(
-    service: &impl MailService,
-    given: &Address,
-) -> Result<bool, Refusal> {
-    let query = Operation::Query(Query::HadAccount);
-    Ok(service.level() < SPELLING_NOTES_LEVEL
-        || service.ask(given, query).await? != Answer::Seen(false))
+/// Some of them may not be in use.
+async fn noted(service: &impl MailService, given: &Address) -> Result<Vec<Address>, Refusal> {
+    let mut found = Vec::new();
+    if service.level() < SPELLING_NOTES_LEVEL {
+        return Ok(found);
+    }
+    for place in given.spelling_notes() {
+        match service
+            .ask(&place, Operation::Query(Query::Recipient))
+            .await
+        {
+            Ok(Answer::Alias(note)) => found.push(note.account),
+            Ok(_) => {}
+            Err(Refusal::NoSuchAccount) => break,
+            Err(refusal) => return Err(refusal),
+        }
+    }
+    Ok(found)
 }

@@ -1,5 +1,5 @@
-//! Below level 6 an address may lack its spelling note, so some spellings of a folded key are tried.
-//! That misses rare mixtures. Once level 6 is the lowest that is served, delete this file.
+//! Guesses what Postfix may have folded to a key, for addresses that lack their spelling note:
+//! below level 6, or after a forcing has undone it. That misses rare mixtures.
 
 use std::sync::LazyLock;
 
