@@ -157,6 +157,9 @@ class UnwatchedChange(Steps, SetAsideCase):
     def set_aside_and_change_folder(self) -> Node:
         node = self.lose_and_force(lambda: self.deliver(ANN, "given up"))
         node.kill()
+        return self.change_folder(node)
+
+    def change_folder(self, node: Node) -> Node:
         node.data.rename(self.folder / "old-disk")
         node.start()
         self.cluster.wait_healthy()
@@ -176,6 +179,26 @@ class UnwatchedChange(Steps, SetAsideCase):
     def test_the_removal_is_refused_if_the_earlier_release_saw_the_change(self) -> None:
         self.start_older(nodes=4, databases=1, users=1)
         node = self.set_aside_and_change_folder()
+        self.replace(self.cluster.nodes, CANDOR)
+        self.assert_needs_consent(node)
+
+    def diverge_unforced_and_change_folder(self) -> Node:
+        """The entry is made by hand, and no database has been forced."""
+        self.cluster.wait_healthy()
+        node = self.active()
+        node.kill()
+        (node.data / "set-aside/db0-20270101T000000.000Z-diverged").mkdir(parents=True)
+        return self.change_folder(node)
+
+    def test_a_wipe_of_etcd_is_reason_enough_without_a_forcing(self) -> None:
+        self.start(nodes=4, databases=1, users=1)
+        node = self.diverge_unforced_and_change_folder()
+        self.etcd.wipe()
+        self.assert_needs_consent(node)
+
+    def test_so_is_a_run_of_the_earlier_release(self) -> None:
+        self.start_older(nodes=4, databases=1, users=1)
+        node = self.diverge_unforced_and_change_folder()
         self.replace(self.cluster.nodes, CANDOR)
         self.assert_needs_consent(node)
 

@@ -120,12 +120,6 @@ impl Need {
     }
 }
 
-/// Whether any database has been forced or restored, or has no record that says otherwise.
-fn may_have_given_up_mail(host: &Host) -> bool {
-    let mut records = (host.layout().database_ids()).map(|it| host.assignment(it));
-    records.any(|record| record.is_none_or(|it| it.epoch.starts_timeline(Epoch(0))))
-}
-
 /// Only the node's own search of every disk shows that it has set no mail aside.
 async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiError> {
     let Some(search) = admin.events.search_disks_of(node).await else {
@@ -147,17 +141,16 @@ async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiE
     }
     let is_bare =
         !search.has_held_mail && !databases_that_may_have_left(admin.host(), node).is_empty();
-    let may_have_had_another = match admin.coordinator.folder_history(node).await? {
-        FolderHistory::Changed => true,
-        FolderHistory::Unknown => is_bare || may_have_given_up_mail(admin.host()),
-        FolderHistory::Unchanged => is_bare,
+    let reason = match admin.coordinator.folder_history(node).await? {
+        FolderHistory::Changed => "it has changed its folder or its address",
+        FolderHistory::Unknown => "it has run release 0.4.0, or etcd has been wiped or restored",
+        FolderHistory::Unchanged if is_bare => "this one has never held a copy",
+        FolderHistory::Unchanged => return Ok(None),
     };
-    Ok(may_have_had_another.then(|| {
-        Need::Unsearched(format!(
-            "node {node} may have had another data folder than the one that it has searched, with \
-             mail in set-aside. Look for that folder, as on a disk that is not mounted"
-        ))
-    }))
+    Ok(Some(Need::Unsearched(format!(
+        "node {node} may have had another data folder than the one that it has searched, with \
+         mail in set-aside: {reason}. Look for that folder, as on a disk that is not mounted"
+    ))))
 }
 
 /// A database that still names the node as a stand-in, once its active has had time to hear of a drain.
