@@ -541,3 +541,4 @@ Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the
 | `disks_filled_to_the_last_byte_*` fills the disks twice | The first filling frees blocks. No assertion changed |
 | `a_patch_that_races_new_writes_*` waits up to 2 s for the passive to open | It asked a copy that was not open yet. The limit for the repair is unchanged |
 | `test_spellings` expects 550 for a spelling that is not in use, where it expected delivery. Its Postfix asks the policy too | [No mail follows a spelling note any more](spelling-notes.md). Not yet checked by someone else |
+| `test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation` is no longer expected to fail, and also sends to the renamed account | The bug is fixed. Its set-up moved into the test unchanged. Not yet checked by someone else |

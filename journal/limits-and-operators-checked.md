@@ -17,9 +17,9 @@ The record now has three values: unchanged, changed and unknown. Release 0.4.0 d
 
 | when "unknown" should need the operator's word | verdict |
 |---|---|
-| Always | It leaves no gap. But every node of every upgraded cluster would need the option, and operators would learn to give it unread |
+| **Always** | Built in the end, since it alone leaves no gap. The price: every node that has run 0.4.0 needs the option, and operators may learn to give it unread. So the refusal names its reason |
 | Unless the folder has a mark that it is the node's first | Folders of 0.4.0 have no mark, and a node can go from its first folder to another and back |
-| **If any database has been forced or restored** | Built. A copy that diverged without a forcing is still missed, and the known issues say so |
+| If any database has been forced or restored | Built first, and wrong. A copy can diverge without a forcing, as after `coordinator vouch`, and such a folder was still missed |
 
 **A removed node was a majority for a node with an empty disk.** Among three, the emptied node counted itself, though it had forgotten everything. After a confirmed removal, with etcd down, the removed node's token opened it.
 A node whose folder has no format level now needs a majority of the other nodes. It takes no level from a peer before that, so that a restart does not end the rule.
@@ -28,9 +28,14 @@ Demanding etcd would be stricter. But an emptied node that is cut off from etcd 
 **A forcing can still undo a lockout unseen. This is open.** While etcd hangs, two of three nodes save the order, and the operator gets 503. One of them dies, and the other returns with an old disk.
 Its answer counts, since only an empty copy is doubted, and the user logs in. With an empty disk instead, the login waits.
 An old disk looks like a restart. So the cure is to close all logins after each forcing in which most nodes have restarted, which is nearly every forcing, or to apply no lockout without etcd. Neither was built.
+A second look found no cheaper cure. The third node may have died before etcd hung, and etcd cannot tell silent nodes from dead ones. Then no survivor has a trace of the hang.
+A note of the hang on each disk would make the test pass, since its third node saw the hang, but would leave the bug.
 
-**Mail needs etcd until the accounts are confirmed. This is open.** The names that a forcing has given back are listed only in etcd, and a node reads that list at its first recipient in each epoch.
-If etcd is down by then, every recipient of that database gets `451`. Release 0.4.0 delivers in the same test. The list belongs in the timeline's record, which was not built.
+**Mail needed etcd until the accounts were confirmed.** The names that a forcing has given back were listed only in etcd, and a node reads that list at its first recipient in each epoch.
+If etcd was down by then, every recipient of that database got `451`. Release 0.4.0 delivers in the same test.
+Now the [timeline's record](timeline-record.md) has the list too, and a node reads it there if etcd does not answer. etcd still comes first, since only its list shrinks as the operator settles disputes.
+The forcing writes the record before it answers. If that fails, or the level is still 5, the active writes it within a second of its first chance. Mail still waits if etcd dies before that.
+Reading the list into each node's memory at the forcing would have been less code. But a node that was down then, or has restarted, would lack it.
 
 ## The rows of the fault model
 

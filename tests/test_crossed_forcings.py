@@ -1,7 +1,7 @@
 """Forcings and restores, crossed with an upgrade, and with an address that changes hands."""
 
 import contextlib
-import unittest
+from collections.abc import Callable
 
 from harness import mail
 from harness.accounts import AccountSteps, maildir
@@ -42,16 +42,29 @@ class ChangingHands(AccountSteps, SetAsideCase):
 class EtcdDown(AccountSteps, SetAsideCase):
     uses_etcd = True
 
-    def setUp(self) -> None:
-        super().setUp()
+    def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
         self.start(databases=1, users=2)
         self.order("user rename", ANN, NAME)
         self.lose_and_force(lambda: self.send(BOB, "given up"))
         self.etcd.kill()
-
-    @unittest.expectedFailure
-    def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
         self.send(BOB, "later")
+        self.send(NAME, "for a name whose rename was kept")
+
+    def assert_only_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
+        self.start(databases=1, users=3)
+        self.lose_and_force(lambda: (self.order("user delete", ANN), self.order("user rename", BOB, ANN)))
+        lose_etcd()
+        for node in self.cluster.nodes:
+            with contextlib.closing(node.lmtp()) as lmtp:
+                lmtp.deliver(address(2), mail.message("it does not wait"))
+            with contextlib.closing(node.lmtp()) as lmtp, self.assertRaisesRegex(Exception, "451"):
+                lmtp.deliver(ANN, mail.message("disputed"))
+
+    def test_but_mail_for_a_name_that_has_gone_back_waits(self) -> None:
+        self.assert_only_a_disputed_name_waits(lambda: self.etcd.kill())
+
+    def test_the_same_holds_while_etcd_hangs(self) -> None:
+        self.assert_only_a_disputed_name_waits(lambda: self.etcd.pause())
 
 
 class Migrated(AccountSteps, Steps):

@@ -82,6 +82,7 @@ pub(super) async fn run(
             .await?;
         admin.give_up_marked_validities().await?;
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
+        host.log_taken_names(database).await;
     }
     Ok(Json(report))
 }

@@ -80,6 +80,20 @@ impl Host {
         }
     }
 
+    /// The wanted databases that are active on this node.
+    pub(super) fn actives_among(
+        &self,
+        is_wanted: impl Fn(DatabaseId) -> bool,
+    ) -> impl Iterator<Item = DatabaseId> {
+        self.0.copies.iter().filter_map(move |(&id, copy)| {
+            let is_active = || {
+                copy.inspect(|it| it.replica().serving().is_some())
+                    .unwrap_or(false)
+            };
+            (is_wanted(id) && is_active()).then_some(id)
+        })
+    }
+
     fn can_renew_safeguards(&self) -> bool {
         self.level() >= SAFEGUARDS_LEVEL && self.0.coordinator.is_reachable()
     }
@@ -125,14 +139,7 @@ pub(super) async fn keep_renewing(host: &Host) {
         let Some(run) = run.filter(|_| host.can_renew_safeguards()) else {
             continue;
         };
-        let due = host.0.copies.iter().filter_map(|(&id, copy)| {
-            let is_active = || {
-                copy.inspect(|it| it.replica().serving().is_some())
-                    .unwrap_or(false)
-            };
-            (renewed.get(&id) != Some(&run) && is_active()).then_some(id)
-        });
-        let due = Vec::from_iter(due);
+        let due = Vec::from_iter(host.actives_among(|id| renewed.get(&id) != Some(&run)));
         let outcomes = join_all(due.iter().map(|&id| host.renew_safeguards(id))).await;
         if outcomes.iter().any(Result::is_err) {
             tokio::time::sleep(RETRY_PAUSE).await;

@@ -69,6 +69,7 @@ pub(crate) async fn keep(host: Host) {
         completeness::keep_renewing(&host),
         restored::keep_until_confirmed(&host),
         holds::keep_telling(&host),
+        disputed_names::keep_logging(&host),
     );
 }
 
@@ -90,6 +91,14 @@ impl Host {
         let unsaved = self.unsaved_safeguards(database);
         let mut noted = self.saved_safeguards(database).await?;
         noted.merge(&unsaved);
+        self.missing_from_log(database, noted).await
+    }
+
+    async fn missing_from_log(
+        &self,
+        database: DatabaseId,
+        mut noted: Safeguards,
+    ) -> Result<Safeguards, Refusal> {
         // The forcing has made notes of those that it may have undone.
         noted.begun.clear();
         let point = |&(epoch, position): &_| CommitPoint { epoch, position };

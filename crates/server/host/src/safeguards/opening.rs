@@ -5,10 +5,18 @@ use candor_cluster::Safeguards;
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Change, ORDERS_PIECE_BYTES, Operation, Query, Refusal};
 use candor_mail::{TIMELINE_RECORD_LEVEL, TimelineReport, TimelineStep, ValidityMark};
+use serde::{Deserialize, Serialize};
 
 use super::asking::Ask;
-use super::completeness::unavailable;
+use super::disputed_names::TakenNames;
 use crate::Host;
+
+/// The orders in a timeline's record, which holds this as JSON until the accounts are confirmed.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LoggedOrders {
+    undone_by_restore: Option<Safeguards>,
+    pub taken_names: TakenNames,
+}
 
 impl Host {
     /// Before anybody sees a UIDVALIDITY of the database, or confirms its accounts. Any node may do it,
@@ -21,8 +29,9 @@ impl Host {
         if report.is_open {
             return Ok(());
         }
-        let mark = ValidityMark(self.certain_validity_marks().await?.given_up);
-        let orders = self.gather_undone_by_restore(database).await?;
+        let marks = self.certain_validity_marks().await?;
+        let mark = ValidityMark(marks.given_up);
+        let orders = self.orders_to_log(database, marks.has_had_renames).await?;
         let json = orders.map(|it| serde_json::to_vec(&it).expect("notes can be encoded"));
         let pieces = json.iter().flat_map(|it| it.chunks(ORDERS_PIECE_BYTES));
         let mut steps = Vec::from_iter(pieces.zip(0..).map(|(bytes, piece)| {
@@ -36,6 +45,28 @@ impl Host {
             self.ask_database(database, change).await?;
         }
         Ok(())
+    }
+
+    /// `None` leaves those of the earlier timeline in the record.
+    async fn orders_to_log(
+        &self,
+        database: DatabaseId,
+        has_had_renames: bool,
+    ) -> Result<Option<LoggedOrders>, Refusal> {
+        let mut orders = LoggedOrders {
+            undone_by_restore: self.gather_undone_by_restore(database).await?,
+            ..LoggedOrders::default()
+        };
+        if orders.undone_by_restore.is_none() {
+            if !has_had_renames {
+                return Ok(None);
+            }
+            let earlier = self.logged_orders(database).await?;
+            orders.undone_by_restore = earlier.and_then(|it| it.undone_by_restore);
+        }
+        let restored = orders.undone_by_restore.as_ref();
+        orders.taken_names = self.gather_taken_names(database, restored).await?;
+        Ok(Some(orders))
     }
 
     /// A restore leaves them with the nodes of the database's copies.
@@ -66,12 +97,24 @@ impl Host {
             return Ok(None);
         }
         self.open_timeline(database).await?;
+        let logged = self.logged_orders(database).await?;
+        Ok(logged.and_then(|it| it.undone_by_restore))
+    }
+
+    /// Those of the latest record. `None` if they are lost.
+    pub(super) async fn logged_orders(
+        &self,
+        database: DatabaseId,
+    ) -> Result<Option<LoggedOrders>, Refusal> {
         let (mut json, mut piece) = (Vec::new(), 0);
         loop {
             let report = self.timeline_report(database, Some(piece)).await?;
+            if report.order_bytes.is_none() {
+                return Ok(Some(LoggedOrders::default()));
+            }
             json.extend_from_slice(&report.orders);
             if report.order_bytes == Some(json.len() as u64) {
-                return serde_json::from_slice(&json).map_err(unavailable);
+                return Ok(serde_json::from_slice(&json).ok());
             }
             if report.orders.len() < ORDERS_PIECE_BYTES {
                 return Ok(None);
