@@ -542,3 +542,14 @@ Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the
 | `a_patch_that_races_new_writes_*` waits up to 2 s for the passive to open | It asked a copy that was not open yet. The limit for the repair is unchanged |
 | `test_spellings` expects 550 for a spelling that is not in use, where it expected delivery. Its Postfix asks the policy too | [No mail follows a spelling note any more](spelling-notes.md). Not yet checked by someone else |
 | `test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation` is no longer expected to fail, and also sends to the renamed account | The bug is fixed. Its set-up moved into the test unchanged. Not yet checked by someone else |
+
+## After the second full run
+
+Not yet checked by someone else.
+
+| change | why |
+|---|---|
+| `harness/proofs.py` remembers that a group of faults has struck | If the first fault of a group struck before the last was ordered, the later ones were demanded too |
+| `test_restoring_while_growing` repeats a forcing that is refused because the database is activating | The last node to start begins the activation again, just after the test has seen the database wait |
+| The simulator's searches for a sabotage use 12 threads from the 17th seed on. The seeds are the same | Two searches now end at seeds 344 and 1,043, and the whole run waited for them. The second sabotage has a scripted scenario too |
+| Tests of 100 s or more have first call on the processor, and 40 tests run at once, not 64. That is gentler than 64, and harder than the 12 of release 0.4.0 | In two full runs, one of `test_block_devices`' long tests took 455 s and the other timed out in `verify`. With the cores that it needs it takes 135 s, and 145 s with the binary of 0.4.0 |

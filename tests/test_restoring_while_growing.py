@@ -64,7 +64,14 @@ class Restores(Growing):
             node.start()
         force = ("database force-activate", database)
         wait_until(lambda: "Answering" in cluster.command(*force).stdout, "it to wait")
-        self.succeed(*force, "--accept-data-loss")
+
+        def is_forced():
+            """The last node to start begins the activation again, and the database waits only once that has failed."""
+            result = cluster.command(*force, "--accept-data-loss")
+            self.assertTrue(result.returncode == 0 or "is activating" in result.stderr, result.stderr)
+            return result.returncode == 0
+
+        wait_until(is_forced, "the forcing")
         cluster.wait_healthy()
         self.succeed("database confirm-accounts", "--all")
         self.flush()

@@ -19,6 +19,8 @@ from .schedule import WITH_TIME_LIMITS, Schedule
 POLL_SECONDS = 0.05
 # After this long, a job's use of the machine shows on the gauge.
 STARTING_SECONDS = 2
+# Such a test has first call on the processor. With an equal share among dozens, its requests would time out.
+LONG_TEST_SECONDS = 100
 OUTPUT, ERRORS = "figures.log", "test.log"
 BYTES_PER_BLOCK = 512
 CARGO_TOTALS = re.compile(r"^test result: \w+\. (\d+) passed; (\d+) failed;", re.MULTILINE)
@@ -34,7 +36,8 @@ class Running:
         self.folder = root / re.sub("[/:]", "-", job.name)
         self.folder.mkdir()
         options = [f"--limit={job.limit_seconds}", f"--niceness={job.niceness}"]
-        options += ["--in-memory"] * job.is_in_memory + ["--first-call"] * (job.kind in WITH_TIME_LIMITS)
+        is_long = job.is_black_box and job.expected.seconds >= LONG_TEST_SECONDS
+        options += ["--in-memory"] * job.is_in_memory + ["--first-call"] * (job.kind in WITH_TIME_LIMITS or is_long)
         env = {**os.environ, **job.env, "CANDOR_TEST_DIR": str(self.folder)}
         if job.is_in_memory and not job.is_black_box:
             env["TMPDIR"] = str(self.folder)

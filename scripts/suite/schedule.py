@@ -78,7 +78,7 @@ class Limits:
         in_memory = replace(
             on_one_disk,
             has_memory_disks=True,
-            most_tests=2 * cores,
+            most_tests=cores * 5 // 4,
             of_kind=of_kind | {Kind.DISK: one_for(5)},
             booked_cores=0.9 * cores,
             spare_cores=0.1 * cores,

@@ -19,6 +19,8 @@ class Order:
 
 
 _unproven: list[Order] = []
+# A group can be proven before its last order is given.
+_proven_groups: set[object] = set()
 _lock = threading.Lock()
 _thread = threading.local()
 
@@ -26,7 +28,8 @@ _thread = threading.local()
 def note(injector, description, faults, counts):
     group = getattr(_thread, "group", None) or object()
     with _lock:
-        _unproven.append(Order(injector, description, {fault: counts.get(fault, 0) for fault in faults}, group))
+        if group not in _proven_groups:
+            _unproven.append(Order(injector, description, {fault: counts.get(fault, 0) for fault in faults}, group))
 
 
 def is_awaited(injector):
@@ -41,8 +44,8 @@ def settle(injector, counts):
         return order.injector == injector and any(counts.get(name, 0) > n for name, n in order.counts_before.items())
 
     with _lock:
-        proven = {order.group for order in _unproven if has_struck(order)}
-        _unproven[:] = [order for order in _unproven if order.group not in proven]
+        _proven_groups.update(order.group for order in _unproven if has_struck(order))
+        _unproven[:] = [order for order in _unproven if order.group not in _proven_groups]
 
 
 @contextlib.contextmanager

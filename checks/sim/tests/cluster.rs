@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 use std::panic;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use candor_disk::Fault;
 use candor_sim::Paths;
@@ -71,25 +73,43 @@ fn a_cluster_goes_quiet_once_its_old_log_is_zeroed_twice() {
 
 /// Some seed must fail with a message that starts with `kind`, and pass when nothing is broken.
 fn assert_caught(sabotage: Sabotage, prepare: fn(&mut Cluster), kind: &str) {
-    for seed in 0..SEEDS {
-        Sabotage::set(Some(sabotage));
-        let run = || {
+    let run = |seed| {
+        panic::catch_unwind(|| {
             let mut cluster = Cluster::stormy(seed);
             prepare(&mut cluster);
             cluster.weather()
-        };
-        let result = panic::catch_unwind(run);
+        })
+    };
+    let catches = |seed| {
+        Sabotage::set(Some(sabotage));
+        let result = run(seed);
         Sabotage::set(None);
-        let message = result
-            .err()
-            .and_then(|panic| panic.downcast::<String>().ok());
-        if message.is_some_and(|message| message.starts_with(kind)) {
-            let is_clean = SIMULATION.run(seed).is_ok() && panic::catch_unwind(run).is_ok();
-            assert!(is_clean, "the sabotage is not to blame");
-            return println!("caught by seed {seed}");
-        }
+        let message = result.err().and_then(|it| it.downcast::<String>().ok());
+        message.is_some_and(|message| message.starts_with(kind))
+    };
+    let seed = first_seed(catches).unwrap_or_else(|| panic!("no seed failed with {kind:?}"));
+    let is_clean = SIMULATION.run(seed).is_ok() && run(seed).is_ok();
+    assert!(is_clean, "the sabotage is not to blame");
+    println!("caught by seed {seed}");
+}
+
+/// Most searches end within a few seeds. The others go on with several threads, or the run would wait for them.
+fn first_seed(is_wanted: impl Fn(u64) -> bool + Sync) -> Option<u64> {
+    const SEEDS_ON_ONE_THREAD: u64 = 16;
+    const THREADS: usize = 12;
+    if let Some(seed) = (0..SEEDS_ON_ONE_THREAD).find(|&seed| is_wanted(seed)) {
+        return Some(seed);
     }
-    panic!("no seed failed with {kind:?}");
+    let (next, found) = (AtomicU64::new(SEEDS_ON_ONE_THREAD), AtomicU64::new(SEEDS));
+    let search = || {
+        let seeds = std::iter::repeat_with(|| next.fetch_add(1, SeqCst));
+        let mut open = seeds.take_while(|&seed| seed < found.load(SeqCst));
+        if let Some(seed) = open.find(|&seed| is_wanted(seed)) {
+            found.fetch_min(seed, SeqCst);
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(search))));
+    Some(found.into_inner()).filter(|&seed| seed < SEEDS)
 }
 
 #[test]

@@ -50,6 +50,43 @@ fn two_new_folders_wait_across_restarts_until_one_disk_is_back() {
     });
 }
 
+/// With the third copy and the coordinator out, only the two absent folders know of the newest mail.
+fn start_without_the_folders_that_have_the_mail(
+    cluster: &mut Cluster,
+    [active, acker, third]: [NodeId; 3],
+) {
+    cluster.stop_coordinator();
+    cluster.kill(third);
+    assert_delivers_within(cluster, active, 8 * SECOND);
+    let holders = [active, acker];
+    holders.into_iter().for_each(|node| cluster.kill(node));
+    holders.into_iter().for_each(|it| cluster.change_folder(it));
+    cluster.reconnect_coordinator();
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(8 * SECOND);
+    holders.into_iter().for_each(|it| cluster.change_folder(it));
+    holders.into_iter().for_each(|node| cluster.start(node));
+    assert_delivers_within(cluster, third, 8 * SECOND);
+    cluster.await_health();
+    cluster.discard_spares();
+}
+
+#[test]
+fn two_new_folders_are_no_answer_for_mail_that_only_the_old_ones_have() {
+    let script = start_without_the_folders_that_have_the_mail;
+    scenario(script);
+    Sabotage::set(Some(Sabotage::IgnoreNewFolders));
+    let run = panic::catch_unwind(|| {
+        let mut cluster = Cluster::calm(0);
+        let mut nodes = NODES;
+        nodes.rotate_left(cluster.active().unwrap().0 as usize);
+        script(&mut cluster, nodes);
+    });
+    Sabotage::set(None);
+    let verdict = run.unwrap_err().downcast::<String>().unwrap();
+    assert!(verdict.starts_with("forked log"), "{verdict}");
+}
+
 #[test]
 fn mail_saved_on_two_new_folders_beside_a_running_active_survives_the_disks_return() {
     scenario(|cluster, [active, first, second]| {
