@@ -54,6 +54,24 @@ In the simulator, a passive that hangs, pauses or is cut off keeps each delivery
 
 Our first count for 0.4.0 showed one sync. We had not slowed etcd, and the third party's slow sync had been overtaken by a note there.
 
+## What it gains
+
+`candor-bench fleet --nodes 8`, 3 ms apart, on 32 quiet cores. Release 0.4.0 and this rule ran by turns, three times each, and every answer was right.
+The new build also has [the twin on one disk](a-twin-on-one-disk.md), so these times are of both changes together. Times are in ms, to save.
+
+| setting | 0.4.0 | three disks | aim |
+|---|--:|--:|--:|
+| Nearly idle, on a disk: median | 18.8, 18.7, 18.7 | 14.3, 14.3, 14.2 | 10 |
+| The same: p99 | 31, 32, 30 | 25, 24, 31 | |
+| A server's full share, in memory: median | 23, 27, 22 | 17, 17, 18 | |
+| The same: p99 | 39, 41, 32 | 28, 27, 29 | 20 |
+| p99 on the affected databases, with one disk at 100 I/Os a second | 66, 57, 54 | 27, 30, 51 | 25 |
+| With one node paused | 67, 52, 54 | 44, 29, 27 | 25 |
+| With one node killed | 76, 57, 58 | 55, 31, 37 | 25 |
+
+No aim is met yet. RCPT still takes a round trip of 3 ms. The windows had only 10 s, and leave out a fault's first half second.
+The median to open did not change. Its p99 on the nearly idle fleet was worse in all three pairs: 22, 16 and 21 against 13, 11 and 18, from some 500 opens a run. The cause is unknown.
+
 ## What it costs
 
 - From four nodes on, a start after a crash of the copies waits for two more nodes. With a clean stop, or an acker that kept running, it waits for none.
