@@ -72,6 +72,9 @@ The new build also has [the twin on one disk](a-twin-on-one-disk.md), so these t
 No aim is met yet. RCPT still takes a round trip of 3 ms. The windows had only 10 s, and leave out a fault's first half second.
 The median to open did not change. Its p99 on the nearly idle fleet was worse in all three pairs: 22, 16 and 21 against 13, 11 and 18, from some 500 opens a run. The cause is unknown.
 
+**Hiding RCPT** is built, but not switched in: it is speed work, and had to wait for the known bugs. Its commit is in the history, merged without its changes, and `git log --grep RCPT` finds it.
+Real Postfix bounced the same mail with it, and verified addresses as before. It was not timed, and has not had the full suite.
+
 ## What it costs
 
 - From four nodes on, a start after a crash of the copies waits for two more nodes. With a clean stop, or an acker that kept running, it waits for none.

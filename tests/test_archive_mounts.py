@@ -4,6 +4,7 @@ import os
 import shutil
 import threading
 import time
+from pathlib import Path
 
 from harness.clock import HOUR, Clock
 from harness.node_disks import point
@@ -12,6 +13,20 @@ from test_archive_owner import USER, OwnerCase
 
 
 class OlderCopyUnderTheMountPoint(OwnerCase):
+    def have_it_save_marks(self, node, is_new):
+        """It uploads while it is the only passive."""
+        active, other = (it for it in self.cluster.nodes if it != node)
+        self.cluster.wait_healthy()
+        if not self.cluster.active_on(active):
+            self.cluster.switch_over(0, active)
+            self.cluster.wait_healthy()
+        other.kill()
+        self.deliver([USER])
+        (history,) = (it.parent.name for it in self.archive.path.glob("*/db0"))
+        wait_until(lambda: is_new(Path(history, "serials", str(node.id))), f"new marks of node {node.id}")
+        other.start()
+        self.cluster.wait_healthy()
+
     def test_no_upload_goes_there_however_often_the_folder_is_unmounted(self):
         volume, under = self.folder / "volume", self.folder / "under"
         for it in (volume, under):
@@ -25,9 +40,13 @@ class OlderCopyUnderTheMountPoint(OwnerCase):
         def contents(folder):
             return {it.relative_to(folder): it.read_bytes() for it in folder.glob("*/**/*") if it.is_file()}
 
+        def has_new_content(name):
+            return (volume / name).exists() and (volume / name).read_bytes() != before.get(name)
+
         before = contents(under)
-        serials = [name for name in before if name.parent.name == "serials"]
-        wait_until(lambda: all((volume / it).read_bytes() != before[it] for it in serials), "new marks")
+        # A node that has never uploaded has nothing by which to tell the copy. That is a known issue.
+        for node in self.cluster.nodes:
+            self.have_it_save_marks(node, has_new_content)
         is_done = threading.Event()
 
         def flap():

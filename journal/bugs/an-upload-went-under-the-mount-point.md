@@ -23,6 +23,10 @@ The folder must have a label or description, this node's last marks, and the las
 
 **What remains.** A copy that has every byte of the archive is the archive, as far as any check can tell. The gap is found by the next flush or hourly round.
 
+**Still open: a node's first upload.** Both checks look for this node's own last writes. In one full run of three, the uploader stalled on the flapping mount, and the active took over.
+It had never uploaded, so it wrote a segment and its marks into the older copy. Another node noticed the gap a second later, and filled it.
+Two cures are untried: every node saves marks as it starts, or the first write demands the segment that it continues. The second must bear that segment being replaced meanwhile.
+
 **Cost.** One small read and three looks for each write. Not timed.
 
 **Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`, and `test_archive_mounts`, in which release 0.4.0 writes to the older copy.
