@@ -103,6 +103,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Set-aside mail](putting-mail-back.md) | Put back by a command |
 | [Redirects](redirect-outbox.md) | They wait in an outbox |
 | [Addresses that Postfix folds](spelling-notes.md) | Each has a note under its folded form |
+| [RCPT's round trip](hiding-rcpt.md) | The message is sent during the look-up |
 | [A delivery with scripts](one-transaction-a-delivery.md) | It is one transaction, and nothing is sent before it |
 | [Operators' files](text-files.md) | One reader |
 | [Guesses](guesses-for-the-cluster.md) | Counted for the cluster |

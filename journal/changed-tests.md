@@ -441,3 +441,4 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | A test fails if a disk fault that it ordered never struck | Stricter. Where several faults are ordered together, one is enough. Orders in four places are waived, each with its reason, and so are the tests of the FUSE disk itself |
 | `test_disk_fault_grid`, `test_console`, two tests of `test_moves` and one each of `test_fleet` and `test_waiting_commands` wait for their fault | Stricter. Five of these tests had passed although it never struck |
 | The tests of guessed spellings in `folded_keys.rs` gave way to those of `api/spellings.rs` and `test_spellings`. `a_key_that_postfix_has_folded_finds_its_address` has a note to find | [The spellings are now stored](spelling-notes.md). The same letters are tried, and the mixture that was expected to fail. **Nobody else has checked this** |
+| `Lmtp.begin` waits for RCPT's reply before it sends DATA, and `deliver` still pipelines it. The test of DATA without a recipient has a NOOP before it. The fuzzer knows an account only for a recipient whose message was saved | [A pipelined DATA moves a refusal behind the dot](hiding-rcpt.md), which `test_pipelined_recipient` checks. **Nobody else has checked this** |

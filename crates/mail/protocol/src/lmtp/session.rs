@@ -104,10 +104,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 Some(delivery) => self.mail(sender, size, delivery),
                 None => return Err(Ending::ShuttingDown),
             },
-            Ok(Command::Recipient(address)) => {
-                self.recipients(address).await;
-                return Ok(());
-            }
+            Ok(Command::Recipient(address)) => return self.recipients(address).await,
             Ok(Command::Data) => return self.data().await,
             Ok(Command::StartTls) => match self.connection.tls() {
                 Tls::Unavailable => Reply::UNKNOWN_COMMAND,
@@ -197,13 +194,17 @@ impl<T: Transport, S: MailService> Session<T, S> {
     }
 
     /// Answers this RCPT and those that are pipelined behind it, which are looked up side by side.
-    async fn recipients(&mut self, first: Option<String>) {
+    /// If a message's only recipient has DATA behind it, the message is sent during the look-up, and
+    /// any refusal comes after the final dot: journal/hiding-rcpt.md.
+    async fn recipients(&mut self, first: Option<String>) -> Result<(), Ending> {
         let Some(transaction) = &mut self.transaction else {
-            return self.reply(Reply::NEED_SENDER);
+            self.reply(Reply::NEED_SENDER);
+            return Ok(());
         };
         let room = (self.settings.max_recipients).saturating_sub(transaction.accepted.len());
         if room == 0 {
-            return self.reply(Reply::TOO_MANY_RECIPIENTS);
+            self.reply(Reply::TOO_MANY_RECIPIENTS);
+            return Ok(());
         }
         let next = || {
             self.connection
@@ -219,7 +220,17 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let given = addresses.iter().flatten();
         let coming = Vec::from_iter(given.filter_map(|it| likely_account(settings, it)));
         let refused = &admission::admit(&mut transaction.pass, &self.service, &coming).await;
-        if addresses.len() == MAX_LOOKUPS_AT_ONCE || self.connection.is_cut_short() {
+        // A busy server still refuses before it is sent the message.
+        let is_sole = transaction.accepted.is_empty() && addresses.len() == 1;
+        let data = |line: &[u8]| matches!(command::parse(line), Ok(Command::Data)).then_some(());
+        let has_invited = is_sole
+            && transaction.pass.is_some()
+            && self.connection.take_waiting_line(data).is_some();
+        if has_invited {
+            self.connection.put_line(Reply::RECIPIENT_OK.0);
+            self.connection.put_line(Reply::SEND_MESSAGE.0);
+            self.connection.flush().await?;
+        } else if addresses.len() == MAX_LOOKUPS_AT_ONCE || self.connection.is_cut_short() {
             (transaction.long_list_patience)
                 .get_or_insert_with(|| Patience::of(PATIENCE_WITH_OTHERS));
         }
@@ -250,7 +261,20 @@ impl<T: Transport, S: MailService> Session<T, S> {
             Ok(recipient) => transaction.accept(recipient),
             Err(refusal) => Reply::from(&refusal),
         }));
+        if has_invited && let Some(transaction) = self.transaction.take() {
+            self.errors_in_a_row = 0;
+            if !transaction.recipients.is_empty() {
+                return self.receive(transaction).await;
+            }
+            drop(transaction.pass);
+            self.read_message(
+                None,
+                &mut Transcript::new(&self.settings.filter.memory, &[]),
+            )
+            .await?;
+        }
         replies.into_iter().for_each(|reply| self.reply(reply));
+        Ok(())
     }
 
     async fn data(&mut self) -> Result<(), Ending> {
@@ -262,6 +286,11 @@ impl<T: Transport, S: MailService> Session<T, S> {
             return Ok(());
         };
         self.reply(Reply::SEND_MESSAGE);
+        self.receive(transaction).await
+    }
+
+    /// Takes the message, for which the client has been asked, and answers for each recipient.
+    async fn receive(&mut self, transaction: Transaction) -> Result<(), Ending> {
         let recipients = &transaction.recipients;
         let ids = Vec::from_iter(recipients.iter().map(|_| EventId::draw()));
         let targets = self.targets(&transaction, &ids);
@@ -270,7 +299,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let patience = transaction.patience(&[]);
         let service = self.service.with_patience(patience.clone());
         let intake = Intake::new(service.clone(), self.budget.clone(), targets);
-        let (intake, bytes) = self.read_message(intake, &mut transcript).await?;
+        let (intake, bytes) = self.read_message(Some(intake), &mut transcript).await?;
         let began = Instant::now();
         let (connection, settings) = (&mut self.connection, &*self.settings);
         let saving = async {
@@ -315,13 +344,12 @@ impl<T: Transport, S: MailService> Session<T, S> {
         Ok(self.connection.flush().await?)
     }
 
-    /// Reads to the final dot. Gives the intake back unless the message was too big, and its length.
+    /// Reads to the final dot. Gives the intake, if any, back unless the message was too big, and its length.
     async fn read_message(
         &mut self,
-        intake: Intake<S>,
+        mut intake: Option<Intake<S>>,
         transcript: &mut Transcript,
     ) -> Result<(Option<Intake<S>>, u64), Ending> {
-        let mut intake = Some(intake);
         let mut unstuffer = Unstuffer::default();
         let mut bytes = 0;
         let message_deadline = Instant::now() + self.settings.message_timeout;
