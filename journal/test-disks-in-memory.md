@@ -85,3 +85,17 @@ Once it waited, `scripts/repeat-tests` found in six runs that its last check hel
 - That cluster starts and sleeps were the cost. The tests under load are.
 - That a private disk would make tests cheaper. Their clients wait for each answer, so they do more work in the same time.
 - That each fault which a test orders should strike. After a read error a node may never sync again, so a group of orders needs only one hit.
+
+## Three full runs, and why 12 tests still run at once
+
+| at once | the machine | failures that were new, and came by chance |
+|--:|---|---|
+| 64 | Shared with other builds, load up to 316 | 5 |
+| 64 | Shared, load up to 310 | 4 |
+| 40 | Almost alone, with the release builds to do, load up to 275 | 3 |
+
+Most were races in a test's set-up, and one was a real gap in the archive. Each is in [changed-tests.md](changed-tests.md). But every run found others, so more are left.
+A suite that fails in most runs is worse than a slow one, and the limit is back at 12. `tests/run -j 40` hunts for the rest.
+
+In the last run the black-box tests took about 13 minutes from the end of the release build. The simulator's `cluster` and `cluster_scenarios` took over 100 minutes of processor time
+at idle priority, and ended last. They took 62 before the three-disk rule, so they stand in the way of 15 minutes too. `times.tsv` has not been recorded anew.

@@ -168,7 +168,12 @@ class Mounts(Orders, ClusterCase):
         self.assert_serves_all_mail(node)
         disk.rename(away)
         wait_until(lambda: node.copies()[id]["state"] == "down", "the copy to close")
-        self.assertIn(node.id, [it["id"] for it in node.admin("GET", "/v1/status/summary")["nodes"]])
+
+        def is_named():
+            return node.id in [it["id"] for it in node.admin("GET", "/v1/status/summary")["nodes"]]
+
+        # A failed write can stop the copy before the node has looked at the disk.
+        wait_until(is_named, "the summary to name the node", 10)
         away.rename(disk)
         self.assert_serves_all_mail(node)
 

@@ -145,6 +145,9 @@ class Forcing(WithPostfix, SetAsideCase):
         before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in self.cluster.nodes}
         self.add(*addresses)
         kept = [it for it in addresses if self.cluster.database_of(quote(it)) == 1]
+        # The coordinator then knows of an epoch that the old files lack, so the database waits.
+        self.cluster.switch_over(0, next(it for it in self.cluster.nodes if 0 not in self.cluster.active_on(it)))
+        self.cluster.wait_healthy()
         for node in self.cluster.nodes:
             node.kill()
         for node, old in before.items():

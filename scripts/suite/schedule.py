@@ -78,7 +78,8 @@ class Limits:
         in_memory = replace(
             on_one_disk,
             has_memory_disks=True,
-            most_tests=cores * 5 // 4,
+            # With more at once, a few tests of each run lose a race: journal/test-disks-in-memory.md.
+            most_tests=cores * 3 // 8,
             of_kind=of_kind | {Kind.DISK: one_for(5)},
             booked_cores=0.9 * cores,
             spare_cores=0.1 * cores,
