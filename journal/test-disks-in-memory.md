@@ -95,7 +95,9 @@ Once it waited, `scripts/repeat-tests` found in six runs that its last check hel
 | 40 | Almost alone, with the release builds to do, load up to 275 | 3 |
 
 Most were races in a test's set-up, and one was a real gap in the archive. Each is in [changed-tests.md](changed-tests.md). But every run found others, so more are left.
-A suite that fails in most runs is worse than a slow one, and the limit is back at 12. `tests/run -j 40` hunts for the rest.
+A suite that fails in most runs is worse than a slow one, and the limit is back at 12.
+
+A hunt for the rest with `tests/run -j 34` was a mistake: that option also lifts the limit on timed tests. Of the 853 tests that ended, 18 failed, nearly all by missing a time limit, such as a failover's 3 s by up to 8 s.
 
 In the last run the black-box tests took about 13 minutes from the end of the release build. The simulator's `cluster` and `cluster_scenarios` took over 100 minutes of processor time
 at idle priority, and ended last. They took 62 before the three-disk rule, so they stand in the way of 15 minutes too. `times.tsv` has not been recorded anew.
